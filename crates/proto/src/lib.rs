@@ -1,0 +1,1 @@
+//! Relaywood's protocol, with no I/O.

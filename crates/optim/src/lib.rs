@@ -1,0 +1,17 @@
+//! How Relaywood learns. No I/O, no clock and no randomness.
+//!
+//! - Every station applies each seal's [`Step`] to its copy of a fragment's [`Params`].
+//! - A [`Learner`] tells the trainer where to take gradients, and turns them into updates.
+//! - A [`Survey`] of the stations rides up the tree, and from it the leader picks every setting
+//!   with the functions in [`tune`].
+
+mod learner;
+mod params;
+mod survey;
+pub mod tune;
+mod vector;
+
+pub use learner::{Heard, Learner, Outlook, Scale};
+pub use params::{Params, Step};
+pub use survey::{Sample, Survey};
+pub use tune::Conditions;

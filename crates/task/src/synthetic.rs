@@ -12,11 +12,11 @@ use crate::{Dataset, Task};
 
 const FEATURES: usize = 32;
 const CLASSES: usize = 10;
-const CLUSTERS_PER_CLASS: usize = 16;
+const CLUSTERS_PER_CLASS: usize = 12;
 /// The clusters lie in a space this small, which a random linear map spreads over the features.
-const CAUSES: usize = 12;
+const CAUSES: usize = 8;
 /// These three are relative to the spread of the clusters' centres.
-const CLUSTER_SPREAD: f32 = 0.6;
+const CLUSTER_SPREAD: f32 = 0.55;
 const SENSOR_NOISE: f32 = 0.2;
 const REGIONAL_SHIFT: f32 = 0.1;
 /// Small clusters get large shards, so that the task is equally hard at every size.
@@ -68,7 +68,7 @@ impl World {
         Self {
             centres: table(CLASSES * CLUSTERS_PER_CLASS, CAUSES, 1.0),
             sensors: table(FEATURES, CAUSES, unit_variance),
-            shifts: table(recipe.regions, FEATURES, REGIONAL_SHIFT),
+            shifts: table(recipe.regions, CAUSES, REGIONAL_SHIFT),
             labels: label_shares(recipe, rng)
                 .iter()
                 .map(|shares| WeightedIndex::new(shares).expect("every share is positive"))
@@ -82,11 +82,12 @@ impl World {
         for region in regions {
             let label = rng.sample(&self.labels[region]);
             let cluster = label * CLUSTERS_PER_CLASS + rng.random_range(0..CLUSTERS_PER_CLASS);
-            let causes: Vec<f32> =
-                self.centres[cluster].iter().map(|c| c + CLUSTER_SPREAD * normal(rng)).collect();
-            for (sensor, shift) in self.sensors.iter().zip(&self.shifts[region]) {
+            let causes: Vec<f32> = (self.centres[cluster].iter().zip(&self.shifts[region]))
+                .map(|(centre, shift)| centre + shift + CLUSTER_SPREAD * normal(rng))
+                .collect();
+            for sensor in &self.sensors {
                 let reading: f32 = sensor.iter().zip(&causes).map(|(s, c)| s * c).sum();
-                data.x.push(reading + shift + SENSOR_NOISE * normal(rng));
+                data.x.push(reading + SENSOR_NOISE * normal(rng));
             }
             data.y.push(label);
         }

@@ -7,11 +7,13 @@
 
 mod learner;
 mod params;
+mod strips;
 mod survey;
 pub mod tune;
 mod vector;
 
 pub use learner::{Heard, Learner, Outlook, Scale};
 pub use params::{Params, Step};
+pub use strips::{Strip, deal};
 pub use survey::{Sample, Survey};
 pub use tune::Conditions;

@@ -52,6 +52,11 @@ impl Params {
         Self { velocity: vec![0.0; weights.len()], weights }
     }
 
+    /// A fragment at rest, made of strips with these `[rows, columns]`.
+    pub fn shaped(weights: Vec<f32>, _shapes: &[[usize; 2]]) -> Self {
+        Self::new(weights)
+    }
+
     /// The model's weights.
     pub fn weights(&self) -> &[f32] {
         &self.weights

@@ -76,6 +76,11 @@ impl Mlp {
         self.layers.last().map_or(0, Layer::end)
     }
 
+    /// The `[rows, columns]` of each tensor, in the flat vector's order. A bias has one column.
+    pub fn shapes(&self) -> Vec<[usize; 2]> {
+        self.layers.iter().flat_map(|l| [[l.outputs, l.inputs], [l.outputs, 1]]).collect()
+    }
+
     /// Seeded starting weights: uniform with variance 1 / inputs, and zero biases.
     pub fn init(&self, seed: u64) -> Vec<f32> {
         let mut rng = StdRng::seed_from_u64(seed);

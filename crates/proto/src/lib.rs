@@ -1,1 +1,72 @@
-//! Relaywood's protocol, with no I/O.
+//! Relaywood's protocol, as a state machine with no sockets, disk or clock.
+//!
+//! A [`Node`] is one station. Inputs are its `handle_*` methods, which take the time as an argument,
+//! and what it wants done comes out of [`Node::poll_output`]. The real station and the simulator both
+//! drive this same code. `docs/protocol.md` tells the story from start to finish.
+//!
+//! | part | what it holds |
+//! | --- | --- |
+//! | `outbox` | this station's own updates, until each has its verdict |
+//! | `relay` | the unsealed sums heard so far, and each edge's tally |
+//! | `sealer` | on the leader: the next seal |
+//! | `council` | Raft, and how a member returns to it safely |
+//! | `chain`, `replica` | the books and the model, which follow from the seals alone |
+//! | `plan`, `uplink`, `children`, `links` | the tree: as intended, and as it is |
+
+mod chain;
+mod checkpoint;
+mod children;
+mod council;
+mod effects;
+mod genesis;
+mod ids;
+mod io;
+mod layout;
+mod ledger;
+mod links;
+mod manifest;
+mod message;
+mod node;
+mod outbox;
+mod plan;
+mod relay;
+mod replica;
+mod roster;
+mod schedule;
+mod seal;
+mod sealer;
+mod steward;
+mod update;
+mod uplink;
+mod vector;
+mod view;
+
+pub use chain::{Books, Chain, Mark, Sponsor};
+pub use council::CouncilMessage;
+pub use genesis::{Genesis, Relaying, Settings};
+pub use ids::{
+    Digest, FragmentId, Incarnation, MS, Micros, PublicKey, Round, SECOND, Signature, StationId,
+    UpdateId,
+};
+pub use io::{Cut, Event, File, Keys, Link, Output, Rejection, Ticket, Write};
+pub use layout::Layout;
+pub use ledger::{Account, Ledger, Span};
+pub use manifest::PackedManifest;
+pub use message::{EdgeId, Lane, Message, Parcel, Ping, Pulse, Remainder, Report};
+pub use node::{Node, NodeConfig, StartError, Status, founding_writes};
+pub use plan::{Choice, Plan};
+pub use roster::{Roster, Station, Trust};
+pub use schedule::Schedule;
+pub use seal::{Amendment, Seal};
+pub use update::{Entry, Terms, Update, Verdict};
+pub use vector::{Packed, Vector};
+pub use view::View;
+
+// Digests and images are taken of numbers as they lie in memory.
+#[cfg(target_endian = "big")]
+compile_error!("Relaywood needs a little-endian machine");
+
+/// The one encoding used on the wire, on disk and under digests.
+fn encode<T: serde::Serialize>(value: &T) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("the protocol's types always encode")
+}

@@ -1,0 +1,220 @@
+//! Everything that follows from the seals, apart from the model itself.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use relaywood_optim::Step;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Amendment, Digest, Entry, Genesis, Keys, Layout, Ledger, Plan, Rejection, Roster, Round, Seal,
+    StationId, Terms,
+};
+
+/// Where a fragment stands.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Mark {
+    /// Its last round.
+    pub round: Round,
+    /// The digest of its state after that round.
+    pub state: Digest,
+    /// The last step that it took.
+    pub step: Step,
+    /// Whether its last round left it as it was.
+    pub at_rest: bool,
+}
+
+/// The one station that may take a partly trusted station's offers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sponsor {
+    /// The sponsor.
+    pub station: StationId,
+    /// It takes none until this round is sealed, because the sponsor before it may have.
+    pub after: Round,
+}
+
+/// The run's state as of some seal, without the weights.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Books {
+    /// The stations.
+    pub roster: Arc<Roster>,
+    /// The stations that may sign the next seal.
+    pub council: Vec<StationId>,
+    /// Stations that the plan keeps as leaves for now.
+    pub benched: BTreeSet<StationId>,
+    /// The sponsor of each partly trusted station.
+    pub sponsors: BTreeMap<StationId, Sponsor>,
+    /// The terms of the rounds to come, each with the first round that it covers.
+    pub terms: Vec<(Round, Terms)>,
+    /// Where each fragment stands.
+    pub marks: Vec<Mark>,
+    /// The updates that have been sealed.
+    pub ledger: Ledger,
+}
+
+/// The newest seal that a station has followed, and the books as of it.
+#[derive(Clone, Debug)]
+pub struct Chain {
+    layout: Layout,
+    head: Option<Arc<Seal>>,
+    head_digest: Digest,
+    books: Books,
+}
+
+impl Chain {
+    /// The chain before any seal.
+    pub fn found(genesis: &Genesis) -> Chain {
+        let benched = BTreeSet::new();
+        let plan = Plan::new(&genesis.settings, &genesis.roster, &genesis.council, &benched);
+        let leaves = genesis.roster.iter().filter(|(id, _)| !genesis.roster.is_trusted(*id));
+        let sponsor = |leaf| Some((leaf, Sponsor { station: plan.parent(leaf)?, after: Round(0) }));
+        let mark = |state: &Digest| Mark {
+            round: Round(0),
+            state: *state,
+            step: Step::default(),
+            at_rest: true,
+        };
+        let books = Books {
+            sponsors: leaves.filter_map(|(id, _)| sponsor(id)).collect(),
+            roster: Arc::new(genesis.roster.clone()),
+            council: genesis.council.clone(),
+            benched,
+            terms: Vec::new(),
+            marks: genesis.initial.iter().map(mark).collect(),
+            ledger: Ledger::default(),
+        };
+        Chain { layout: genesis.settings.layout, head: None, head_digest: genesis.digest(), books }
+    }
+
+    /// The chain as of `seal`, if the seal vouches for `books`.
+    pub(crate) fn resume(
+        layout: Layout,
+        seal: Arc<Seal>,
+        books: Books,
+    ) -> Result<Chain, Rejection> {
+        if Digest::of(&books) != seal.books || books.marks.len() != layout.fragments as usize {
+            return Err(Rejection::Mismatch("the seal's digest of the books"));
+        }
+        Ok(Chain { layout, head_digest: seal.digest(), head: Some(seal), books })
+    }
+
+    /// The newest seal.
+    pub fn head(&self) -> Option<&Arc<Seal>> {
+        self.head.as_ref()
+    }
+
+    /// The digest that the next seal must name.
+    pub fn head_digest(&self) -> Digest {
+        self.head_digest
+    }
+
+    /// The books.
+    pub fn books(&self) -> &Books {
+        &self.books
+    }
+
+    /// The roster.
+    pub fn roster(&self) -> &Roster {
+        &self.books.roster
+    }
+
+    /// The model's fragments.
+    pub fn layout(&self) -> &Layout {
+        &self.layout
+    }
+
+    /// The newest sealed round.
+    pub fn round(&self) -> Round {
+        self.head.as_ref().map_or(Round(0), |seal| seal.round)
+    }
+
+    /// The last round that is open to offers.
+    pub fn horizon(&self) -> Round {
+        self.head.as_ref().map_or(Round(0), |seal| seal.horizon)
+    }
+
+    /// The terms of `round`, if it is open. Beyond the horizon they may yet change.
+    pub fn terms(&self, round: Round) -> Option<Terms> {
+        let open = self.round() < round && round <= self.horizon();
+        let covering = self.books.terms.iter().rfind(|(first, _)| *first <= round);
+        covering.filter(|_| open).map(|(_, terms)| *terms)
+    }
+
+    /// The terms that were announced last.
+    pub fn latest_terms(&self) -> Option<Terms> {
+        self.books.terms.last().map(|(_, terms)| *terms)
+    }
+
+    /// Whether `station` may take `leaf`'s offers now.
+    pub fn sponsors(&self, station: StationId, leaf: StationId) -> bool {
+        let sponsor = self.books.sponsors.get(&leaf);
+        sponsor.is_some_and(|sponsor| sponsor.station == station && sponsor.after <= self.round())
+    }
+
+    /// Checks that a trusted station signed `seal`, and gives its digest.
+    pub(crate) fn check_signature(
+        &self,
+        seal: &Seal,
+        keys: &dyn Keys,
+    ) -> Result<Digest, Rejection> {
+        let digest = seal.digest();
+        let signer =
+            self.roster().get(seal.signer).filter(|_| self.roster().is_trusted(seal.signer));
+        match signer {
+            Some(signer) if keys.verify(&signer.key, &digest, &seal.signature) => Ok(digest),
+            _ => Err(Rejection::Mismatch("a trusted station's signature")),
+        }
+    }
+
+    /// Checks that `seal` is the council's next one, and unpacks its manifest.
+    pub(crate) fn check_next(&self, seal: &Seal, keys: &dyn Keys) -> Result<Vec<Entry>, Rejection> {
+        if seal.round != self.round() + 1 || seal.previous != self.head_digest {
+            return Err(Rejection::Mismatch("the seal before it"));
+        }
+        if !self.books.council.contains(&seal.signer) {
+            return Err(Rejection::Forbidden("a seal from outside the council"));
+        }
+        self.check_signature(seal, keys)?;
+        let manifest = seal.manifest.unpack(|origin| self.books.ledger.latest(origin))?;
+        let known = |entry: &Entry| entry.id.origin.index() < self.roster().0.len();
+        if !manifest.is_sorted_by(|a, b| a.id < b.id) || !manifest.iter().all(known) {
+            return Err(Rejection::Malformed("a seal's manifest"));
+        }
+        if manifest.iter().any(|entry| self.books.ledger.contains(entry.id)) {
+            return Err(Rejection::Forbidden("a seal that names a sealed update"));
+        }
+        Ok(manifest)
+    }
+
+    /// Enters the next seal in the books. Follow with [`set_head`](Self::set_head); the two are apart
+    /// because a leader needs the books' digest to finish the seal.
+    pub(crate) fn enter(&mut self, seal: &Seal, manifest: &[Entry]) {
+        // Nobody has offered beyond the old horizon, so changes that affect offers start there.
+        let offered_up_to = self.horizon().max(seal.round);
+        let books = &mut self.books;
+        manifest.iter().for_each(|entry| books.ledger.record(seal.round, *entry));
+        let mark = &mut books.marks[self.layout.fragment_of(seal.round).index()];
+        let step = seal.step.unwrap_or(mark.step);
+        *mark = Mark { round: seal.round, state: seal.state, step, at_rest: seal.step.is_none() };
+        for amendment in &seal.amendments {
+            match amendment {
+                Amendment::Terms(terms) => books.terms.push((offered_up_to + 1, *terms)),
+                Amendment::Council(seats) => books.council.clone_from(seats),
+                Amendment::Bench(station) => drop(books.benched.insert(*station)),
+                Amendment::Unbench(station) => drop(books.benched.remove(station)),
+                Amendment::Sponsor { leaf, sponsor } => {
+                    let sponsor = Sponsor { station: *sponsor, after: offered_up_to };
+                    books.sponsors.insert(*leaf, sponsor);
+                }
+            }
+        }
+        while books.terms.get(1).is_some_and(|(first, _)| *first <= seal.round + 1) {
+            books.terms.remove(0);
+        }
+    }
+
+    pub(crate) fn set_head(&mut self, seal: Arc<Seal>) {
+        self.head_digest = seal.digest();
+        self.head = Some(seal);
+    }
+}

@@ -1,0 +1,123 @@
+//! Saving the books and the fragments now and then, each on its own.
+//!
+//! Checkpoints shorten a restart, and let the council drop old entries. Only on a council member is
+//! anything lost with them, and there the log reaches back to the oldest of them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use crate::effects::Effects;
+use crate::replica::{Fragment, Replica};
+use crate::{
+    Books, Chain, File, FragmentId, Genesis, Layout, Micros, Round, SECOND, Seal, Ticket, encode,
+};
+
+const INTERVAL: Micros = 10 * SECOND;
+/// So that a large model is never copied whole.
+const MAX_IN_FLIGHT: usize = 3;
+
+pub(crate) struct Checkpoints {
+    /// For each file, the round that it holds durably, and when it is next to be written.
+    files: BTreeMap<File, (Option<Round>, Micros)>,
+    in_flight: BTreeMap<Ticket, (File, Round)>,
+    next_at: Micros,
+}
+
+/// The chain as it was saved, or as it was founded.
+pub(crate) fn load_chain(genesis: &Genesis, records: &[Bytes]) -> Chain {
+    let saved = records.first().and_then(|record| {
+        let (seal, books): (Arc<Seal>, Books) = postcard::from_bytes(record).ok()?;
+        Chain::resume(genesis.settings.layout, seal, books).ok()
+    });
+    saved.unwrap_or_else(|| Chain::found(genesis))
+}
+
+pub(crate) fn load_fragment(
+    layout: &Layout,
+    id: FragmentId,
+    records: &[Bytes],
+) -> Option<Fragment> {
+    let (round, tensors) = records.split_first()?;
+    Fragment::from_tensors(postcard::from_bytes(round).ok()?, tensors, layout.len(id))
+}
+
+impl Checkpoints {
+    /// `saved` gives the round on disk of each fragment. The first writes are spread by `offset`, so
+    /// that stations that share a disk do not all write at once.
+    pub fn new(now: Micros, chain: &Chain, saved: &[Option<Round>], offset: u64) -> Checkpoints {
+        let due = now + (offset % INTERVAL as u64) as Micros;
+        let fragments = chain.layout().fragment_ids().map(File::Fragment);
+        let files = fragments.zip(saved.iter().map(|round| (*round, due)));
+        let files = files.chain([(File::Books, (Some(chain.round()), due))]).collect();
+        Checkpoints { files, in_flight: BTreeMap::new(), next_at: due }
+    }
+
+    /// Makes every file due that does not cover `round` yet.
+    pub fn hurry(&mut self, now: Micros, round: Round, layout: &Layout) {
+        for (file, (saved, due)) in &mut self.files {
+            if covered(layout, *file, *saved) < Some(round) {
+                (*due, self.next_at) = (now, now);
+            }
+        }
+    }
+
+    pub fn advance(
+        &mut self,
+        now: Micros,
+        chain: &Chain,
+        replica: &Replica,
+        effects: &mut Effects,
+    ) {
+        if now < self.next_at {
+            return;
+        }
+        self.next_at = now + SECOND;
+        let sweep = chain.head().map_or(0, |seal| Micros::from(seal.period_us))
+            * Micros::from(chain.layout().fragments);
+        for (&file, (saved, due)) in &mut self.files {
+            if now < *due || self.in_flight.values().any(|(writing, _)| *writing == file) {
+                continue;
+            }
+            if self.in_flight.len() >= MAX_IN_FLIGHT {
+                break;
+            }
+            let (round, records) = match (file, chain.head()) {
+                (File::Fragment(id), _) => {
+                    let changed = |fragment: &&Fragment| Some(fragment.round) != *saved;
+                    let Some(fragment) = replica.get(id).filter(changed) else { continue };
+                    *due = now + INTERVAL.max(sweep);
+                    let header = Bytes::from(encode(&fragment.round));
+                    (fragment.round, [vec![header], fragment.tensors()].concat())
+                }
+                (_, Some(seal)) if Some(seal.round) != *saved => {
+                    *due = now + INTERVAL;
+                    (seal.round, vec![encode(&(seal, chain.books())).into()])
+                }
+                _ => continue,
+            };
+            self.in_flight.insert(effects.replace(file, records), (file, round));
+        }
+    }
+
+    pub fn handle_synced(&mut self, now: Micros, ticket: Ticket) {
+        if let Some((file, round)) = self.in_flight.remove(&ticket) {
+            self.files.entry(file).and_modify(|(saved, _)| *saved = Some(round));
+            self.next_at = now;
+        }
+    }
+
+    /// The newest round from which everything could be rebuilt after a crash, given the later seals.
+    pub fn durable_round(&self, layout: &Layout) -> Option<Round> {
+        self.files.iter().map(|(file, (saved, _))| covered(layout, *file, *saved)).min().flatten()
+    }
+}
+
+/// The last round at which a file saved at some round is still current.
+fn covered(layout: &Layout, file: File, saved: Option<Round>) -> Option<Round> {
+    match file {
+        File::Fragment(id) => saved.map(|round| Round(layout.next_round(id, round).0 - 1)),
+        _ => saved,
+    }
+}

@@ -1,0 +1,229 @@
+//! The stations that have dialled this one, and what is sent to those that are its children.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use crate::effects::Effects;
+use crate::relay::Open;
+use crate::replica::{Replica, Sealed};
+use crate::schedule::Recent;
+use crate::{
+    Chain, EdgeId, FragmentId, Link, MS, Message, Micros, Packed, Remainder, Report, Round, SECOND,
+    Schedule, StationId, Vector,
+};
+
+/// A connection on which nothing has arrived for this long is closed.
+const IDLE: Micros = 8 * SECOND;
+/// A child that has not pinged for this long no longer counts in reports.
+const ABSENT: Micros = SECOND;
+/// What a child's deadline leaves, beyond the delays measured, for adding its parcel to the rest.
+const MARGIN: Micros = 3 * MS;
+/// A link with this many bulk messages waiting gets no more until some have left.
+const MAX_BACKLOG: u32 = 8;
+
+/// The far end of a connection that came in.
+#[derive(Default)]
+pub(crate) struct Guest {
+    pub heard_at: Micros,
+    /// Our clock at a ping's arrival, less the guest's at its sending.
+    ping_delays: Recent,
+    /// How much longer than a ping a parcel takes.
+    parcel_extras: Recent,
+    pub child: Option<Child>,
+}
+
+pub(crate) struct Child {
+    pub edge: EdgeId,
+    pub report: Report,
+    /// The next seal to send.
+    next: Round,
+    /// A parcel that we did not hold is in the child's tally and not in ours, so up to its round
+    /// neither tally is used.
+    pub untallied_through: Round,
+    /// The child's fragments that are behind, and the rounds that they have reached.
+    behind: BTreeMap<FragmentId, Option<Round>>,
+    /// Whether it has had to catch up on this edge. If so, it is fed here even if Raft feeds it too.
+    needy: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Children {
+    pub guests: BTreeMap<StationId, Guest>,
+}
+
+impl Guest {
+    pub fn note_ping(&mut self, now: Micros, sent_at: Micros) {
+        self.ping_delays.push(now - sent_at);
+    }
+
+    pub fn note_parcel(&mut self, now: Micros, sent_at: Micros) {
+        if let Some(usual) = self.ping_delays.quantile(0.5) {
+            self.parcel_extras.push(now - sent_at - usual);
+        }
+    }
+
+    /// The schedule by which the guest's parcels would be in time for `ours`.
+    pub fn schedule(&self, ours: Schedule) -> Option<Schedule> {
+        let parcel = self.ping_delays.quantile(0.5)? + self.parcel_extras.allowance().unwrap_or(0);
+        let delay = self.ping_delays.allowance()?.max(parcel);
+        Some(Schedule { at: ours.at - delay - MARGIN, ..ours })
+    }
+}
+
+impl Child {
+    pub fn new(edge: EdgeId, round: Round) -> Child {
+        Child {
+            edge,
+            report: Report::default(),
+            next: round + 1,
+            untallied_through: Round(0),
+            behind: BTreeMap::new(),
+            needy: false,
+        }
+    }
+
+    pub fn want(&mut self, fragment: FragmentId, have: Option<Round>) {
+        self.behind.insert(fragment, have);
+        self.needy = true;
+    }
+
+    /// Whether a parcel for `round` would be of use to the child.
+    pub fn takes_parcels(&self, round: Round, chain: &Chain) -> bool {
+        self.next == chain.round() + 1 && round > self.untallied_through && self.behind.is_empty()
+    }
+
+    /// The next thing that the child lacks. Fragments wait until it has the seals and the link is idle.
+    fn catch_up(&mut self, chain: &Chain, replica: &Replica, idle: bool) -> Option<Message> {
+        let (edge, layout) = (self.edge, chain.layout());
+        if self.next <= chain.round() {
+            let Some(sealed) = replica.recall(self.next) else {
+                let (seal, books) = (chain.head()?.clone(), Box::new(chain.books().clone()));
+                (self.next, self.needy) = (seal.round + 1, true);
+                return Some(Message::Books { edge, seal, books });
+            };
+            return Some(self.next_seal(chain, sealed, || Remainder::Whole(sealed.packed())));
+        }
+        if !idle || self.next != chain.round() + 1 {
+            return None;
+        }
+        let (fragment, have) = self.behind.pop_first()?;
+        let next = have.map(|have| layout.next_round(fragment, have));
+        let Some(sealed) = next.and_then(|round| replica.recall(round)) else {
+            let tensors = replica.current(chain, fragment)?.tensors();
+            return Some(Message::Image { edge, fragment, tensors });
+        };
+        if sealed.seal.round < chain.books().marks[fragment.index()].round {
+            self.behind.insert(fragment, Some(sealed.seal.round));
+        }
+        let remainder = Remainder::Whole(sealed.packed());
+        Some(Message::Sealed { edge, seal: sealed.seal.clone(), remainder })
+    }
+
+    fn next_seal(
+        &mut self,
+        chain: &Chain,
+        sealed: &Sealed,
+        remainder: impl FnOnce() -> Remainder,
+    ) -> Message {
+        let of_no_use = self.behind.contains_key(&chain.layout().fragment_of(self.next));
+        self.next = self.next + 1;
+        let remainder = if of_no_use { Remainder::Withheld } else { remainder() };
+        Message::Sealed { edge: self.edge, seal: sealed.seal.clone(), remainder }
+    }
+}
+
+impl Children {
+    /// The child at the far end of this edge, if the edge is still the current one.
+    pub fn on_edge(&mut self, id: StationId, edge: EdgeId) -> Option<&mut Child> {
+        self.guests.get_mut(&id)?.child.as_mut().filter(|child| child.edge == edge)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (StationId, &Child)> {
+        self.guests.iter().filter_map(|(id, guest)| Some((*id, guest.child.as_ref()?)))
+    }
+
+    fn iter_mut(&mut self) -> impl Iterator<Item = (StationId, &mut Child)> {
+        self.guests.iter_mut().filter_map(|(id, guest)| Some((*id, guest.child.as_mut()?)))
+    }
+
+    /// The children that have been heard from lately.
+    pub fn present(&self, now: Micros) -> impl Iterator<Item = (StationId, &Child)> {
+        self.iter().filter(move |(id, _)| now - self.guests[id].heard_at < ABSENT)
+    }
+
+    /// Ends every edge. The children learn of it from their next pulse.
+    pub fn release_all(&mut self) {
+        self.guests.values_mut().for_each(|guest| guest.child = None);
+    }
+
+    /// Sends a seal that has just been applied to the children that are ready for it. Raft has already
+    /// taken it to those for which `by_raft` holds.
+    pub fn pass_on(
+        &mut self,
+        chain: &Chain,
+        (sealed, sum): (&Sealed, &Arc<Vector>),
+        open: Option<&Open>,
+        by_raft: impl Fn(StationId) -> bool,
+        effects: &mut Effects,
+    ) {
+        let round = sealed.seal.round;
+        for (id, child) in self.iter_mut().filter(|(_, child)| child.next == round) {
+            if !child.needy && by_raft(id) {
+                child.next = round + 1;
+            } else if effects.backlog(Link::In(id)) < MAX_BACKLOG {
+                let tallied = open.filter(|_| round > child.untallied_through);
+                let remainder = || match tallied.and_then(|open| open.remainder(id, sum)) {
+                    Some((inward, rest)) => Remainder::Beyond { inward, rest: rest.pack() },
+                    None => Remainder::Whole(sealed.packed()),
+                };
+                effects.send(Link::In(id), child.next_seal(chain, sealed, remainder));
+            }
+        }
+    }
+
+    /// Helps children catch up as fast as their links allow, and closes idle connections.
+    pub fn advance(
+        &mut self,
+        now: Micros,
+        chain: &Chain,
+        replica: &Replica,
+        effects: &mut Effects,
+    ) {
+        self.guests.retain(|id, guest| {
+            let idle = now - guest.heard_at > IDLE;
+            if idle {
+                effects.hang_up(Link::In(*id));
+            }
+            !idle
+        });
+        let lacking = |child: &Child| child.next <= chain.round() || !child.behind.is_empty();
+        for (id, child) in self.iter_mut().filter(|(_, child)| lacking(child)) {
+            let link = Link::In(id);
+            while effects.backlog(link) < MAX_BACKLOG {
+                let idle = effects.backlog(link) == 0;
+                let Some(message) = child.catch_up(chain, replica, idle) else { break };
+                effects.send(link, message);
+            }
+        }
+    }
+}
+
+/// Codes a vector once for all the children that get the very same one.
+#[derive(Default)]
+pub(crate) struct SharedCoding(Option<(Arc<Vector>, Packed)>);
+
+impl SharedCoding {
+    pub fn pack(&mut self, vector: &Arc<Vector>) -> Packed {
+        match &self.0 {
+            Some((known, packed)) if Arc::ptr_eq(known, vector) => packed.clone(),
+            _ => {
+                let packed = vector.pack();
+                // A vector made for one child is held by its tally and by the caller, and no more.
+                if Arc::strong_count(vector) > 2 {
+                    self.0 = Some((vector.clone(), packed.clone()));
+                }
+                packed
+            }
+        }
+    }
+}

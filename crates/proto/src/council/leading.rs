@@ -1,0 +1,129 @@
+//! What a member does only while it leads.
+
+use std::collections::BTreeMap;
+
+use raft::{ProgressState, SnapshotStatus, StateRole};
+
+use super::seats::{Move, Watch};
+use super::wire::{Body, Position, Purpose, raft_id};
+use super::{Council, send};
+use crate::effects::Effects;
+use crate::sealer::Proposal;
+use crate::{Amendment, Chain, Micros, SECOND, Settings, StationId, encode};
+
+/// One term as leader.
+pub(super) struct Office {
+    term: u64,
+    pub watch: Watch,
+    /// Members that are rejoining, each with its nonce and the entry that must commit first.
+    admissions: BTreeMap<StationId, Admission>,
+    reviewed_at: Micros,
+}
+
+struct Admission {
+    nonce: u64,
+    barrier: u64,
+    /// Whether the member has asked since it was last told.
+    asking: bool,
+}
+
+impl Council {
+    /// The term in which this member leads.
+    pub fn leading_term(&self) -> Option<u64> {
+        (self.raft.raft.state == StateRole::Leader).then_some(self.raft.raft.term)
+    }
+
+    /// Whether this leader has committed an entry of its own, and so knows all that came before.
+    pub fn is_established(&self) -> bool {
+        self.leading_term() == Some(self.log().applied.position.term)
+    }
+
+    /// Whether Raft is taking every committed seal to this member as it goes.
+    pub fn feeds(&self, member: StationId) -> bool {
+        let progress = self.raft.raft.prs().get(raft_id(member)).filter(|_| self.is_established());
+        progress.is_some_and(|progress| {
+            progress.state == ProgressState::Replicate
+                && progress.next_idx > self.log().applied.position.index
+        })
+    }
+
+    /// Returns whether Raft took the proposal.
+    pub fn propose(&mut self, proposal: &Proposal) -> bool {
+        let purpose = Purpose::Seal(proposal.seal.round);
+        self.leading_term().is_some()
+            && self.raft.propose(encode(&purpose), encode(proposal)).is_ok()
+    }
+
+    /// Gives up the lead.
+    pub fn resign(&mut self) {
+        self.raft.raft.become_follower(self.raft.raft.term, 0);
+    }
+
+    /// Takes one step towards a full council of live members. Some steps are for a seal to make.
+    pub fn review_seats(
+        &mut self,
+        now: Micros,
+        (tip, settings): (&Chain, &Settings),
+        is_alive: &impl Fn(StationId) -> bool,
+    ) -> Option<Amendment> {
+        let office = self.office.as_mut().filter(|_| !self.raft.raft.has_pending_conf())?;
+        let raft = (&self.raft.store().applied, self.raft.raft.prs());
+        match office.watch.review(now, raft, (tip, settings), is_alive)? {
+            Move::Books(amendment) => Some(amendment),
+            Move::Raft(change) => {
+                _ = self.raft.propose_conf_change(encode(&Purpose::Seat(change)), change.to_raft());
+                None
+            }
+        }
+    }
+
+    /// Forgets all that a restarted member has acknowledged, and proposes a barrier.
+    pub(super) fn begin_admission(&mut self, member: StationId, nonce: u64) {
+        let term = self.leading_term();
+        let Some(office) = self.office.as_mut().filter(|office| Some(office.term) == term) else {
+            return;
+        };
+        if let Some(admission) =
+            office.admissions.get_mut(&member).filter(|known| known.nonce == nonce)
+        {
+            admission.asking = true;
+            return;
+        }
+        let barrier = self.raft.raft.raft_log.last_index() + 1;
+        let Some(progress) = self.raft.raft.mut_prs().get_mut(raft_id(member)) else { return };
+        (progress.matched, progress.committed_index, progress.pending_snapshot) = (0, 0, 0);
+        progress.become_probe();
+        progress.next_idx = barrier;
+        if self.raft.propose(encode(&Purpose::Barrier), Vec::new()).is_ok() {
+            office.admissions.insert(member, Admission { nonce, barrier, asking: true });
+        }
+    }
+
+    pub(super) fn advance_office(&mut self, now: Micros, effects: &mut Effects) {
+        let term = self.leading_term();
+        if self.office.as_ref().map(|office| office.term) != term {
+            let office = |term| Office {
+                term,
+                watch: Watch::default(),
+                admissions: BTreeMap::new(),
+                reviewed_at: now,
+            };
+            self.office = term.map(office);
+        }
+        let Some(office) = &mut self.office else { return };
+        for (member, admission) in &mut office.admissions {
+            if admission.asking && admission.barrier <= self.raft.raft.raft_log.committed {
+                admission.asking = false;
+                let barrier = Position { term: office.term, index: admission.barrier };
+                send(*member, Body::Admit { nonce: admission.nonce, barrier }, effects);
+            }
+        }
+        // A snapshot is a few bytes, and Raft never sends one again unless it is told that it failed.
+        if now - office.reviewed_at > SECOND {
+            office.reviewed_at = now;
+            for member in self.members().collect::<Vec<_>>() {
+                self.raft.report_snapshot(raft_id(member), SnapshotStatus::Failure);
+            }
+        }
+    }
+}

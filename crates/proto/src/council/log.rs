@@ -1,0 +1,177 @@
+//! A member's log, in memory and as records on disk.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use raft::eraftpb::{self, HardState, Snapshot};
+use raft::{GetEntriesContext, RaftState, Storage, StorageError};
+use serde::{Deserialize, Serialize};
+
+use super::wire::{Base, Entry, Position, Purpose};
+use crate::{Round, StationId, encode};
+
+/// The log of a founding member starts here, so that it is ahead of an empty one.
+const FOUNDING: Position = Position { term: 1, index: 1 };
+
+#[derive(Serialize, Deserialize)]
+enum Record {
+    Base(Base),
+    Vote {
+        term: u64,
+        vote: u64,
+    },
+    /// It replaces any entries from its index on.
+    Entry(Entry),
+    Commit(u64),
+}
+
+#[derive(Default)]
+pub(super) struct Log {
+    /// What stands for the entries that have been dropped.
+    pub base: Base,
+    /// The same, for every entry that Raft has handed over as committed.
+    pub applied: Base,
+    entries: VecDeque<Entry>,
+    hard: HardState,
+}
+
+fn record(record: Record) -> Bytes {
+    encode(&record).into()
+}
+
+pub(crate) fn founding_log(council: &[StationId]) -> Vec<Bytes> {
+    let base = Base { position: FOUNDING, voters: council.to_vec(), ..Base::default() };
+    vec![record(Record::Base(base))]
+}
+
+impl Log {
+    pub fn load(records: &[Bytes]) -> Option<Log> {
+        let mut log = Log::default();
+        for bytes in records {
+            match postcard::from_bytes(bytes).ok()? {
+                Record::Base(base) => log.restore(base),
+                Record::Vote { term, vote } => (log.hard.term, log.hard.vote) = (term, vote),
+                Record::Entry(entry) => {
+                    let follows = log.base.position.index + 1..=log.last().index + 1;
+                    follows.contains(&entry.position.index).then(|| log.push(entry))?;
+                }
+                Record::Commit(index) => {
+                    log.hard.commit = index.clamp(log.hard.commit, log.last().index)
+                }
+            }
+        }
+        Some(log)
+    }
+
+    pub fn last(&self) -> Position {
+        self.entries.back().map_or(self.base.position, |entry| entry.position)
+    }
+
+    pub fn get(&self, index: u64) -> Option<&Entry> {
+        self.entries.get(index.checked_sub(self.base.position.index + 1)? as usize)
+    }
+
+    pub fn len(&self) -> usize {
+        self.entries.len()
+    }
+
+    fn push(&mut self, entry: Entry) {
+        self.entries.truncate((entry.position.index - self.base.position.index - 1) as usize);
+        self.entries.push_back(entry);
+    }
+
+    /// Replaces the whole log.
+    pub fn restore(&mut self, base: Base) {
+        self.entries.clear();
+        self.hard.commit = base.position.index;
+        self.hard.term = self.hard.term.max(base.position.term);
+        (self.base, self.applied) = (base.clone(), base);
+    }
+
+    /// Takes in Raft's changes, and returns the records that must be durable before they are acted on.
+    /// Any first few of the records make a valid log.
+    pub fn update(&mut self, hard: Option<&HardState>, entries: &[eraftpb::Entry]) -> Vec<Bytes> {
+        let mut records = Vec::new();
+        if let Some(hard) = hard {
+            if (hard.term, hard.vote) != (self.hard.term, self.hard.vote) {
+                records.push(record(Record::Vote { term: hard.term, vote: hard.vote }));
+            }
+            self.hard = hard.clone();
+        }
+        for entry in entries.iter().map(Entry::from_raft) {
+            records.push(record(Record::Entry(entry.clone())));
+            self.push(entry);
+        }
+        if !records.is_empty() {
+            records.push(record(Record::Commit(self.hard.commit)));
+        }
+        records
+    }
+
+    /// Drops entries up to `index`, as far as their rounds are no later than `round`.
+    pub fn compact(&mut self, index: u64, round: Round) {
+        while let Some(entry) = self.entries.front() {
+            let too_new = matches!(entry.purpose, Purpose::Seal(sealed) if sealed > round);
+            if too_new || entry.position.index > index {
+                break;
+            }
+            self.base.pass(entry);
+            self.entries.pop_front();
+        }
+    }
+
+    /// The whole log, to replace the file.
+    pub fn records(&self) -> Vec<Bytes> {
+        let HardState { term, vote, commit, .. } = self.hard;
+        let head = [Record::Base(self.base.clone()), Record::Vote { term, vote }];
+        let entries = self.entries.iter().cloned().map(Record::Entry);
+        head.into_iter().chain(entries).chain([Record::Commit(commit)]).map(record).collect()
+    }
+}
+
+impl Storage for Log {
+    fn initial_state(&self) -> raft::Result<RaftState> {
+        Ok(RaftState::new(self.hard.clone(), self.base.conf_state()))
+    }
+
+    fn entries(
+        &self,
+        low: u64,
+        high: u64,
+        max_size: impl Into<Option<u64>>,
+        _: GetEntriesContext,
+    ) -> raft::Result<Vec<eraftpb::Entry>> {
+        let (max_size, mut size, mut entries) =
+            (max_size.into().unwrap_or(u64::MAX), 0, Vec::new());
+        for index in low..high {
+            let entry = self.get(index).ok_or(StorageError::Compacted)?;
+            size += 32 + entry.data.len() as u64;
+            if size > max_size && !entries.is_empty() {
+                break;
+            }
+            entries.push(entry.to_raft());
+        }
+        Ok(entries)
+    }
+
+    fn term(&self, index: u64) -> raft::Result<u64> {
+        match self.get(index) {
+            Some(entry) => Ok(entry.position.term),
+            None if index == self.base.position.index => Ok(self.base.position.term),
+            None if index < self.base.position.index => Err(StorageError::Compacted.into()),
+            None => Err(StorageError::Unavailable.into()),
+        }
+    }
+
+    fn first_index(&self) -> raft::Result<u64> {
+        Ok(self.base.position.index + 1)
+    }
+
+    fn last_index(&self) -> raft::Result<u64> {
+        Ok(self.last().index)
+    }
+
+    fn snapshot(&self, _: u64, _: u64) -> raft::Result<Snapshot> {
+        Ok(self.applied.to_raft())
+    }
+}

@@ -1,0 +1,132 @@
+//! How a member that has just started earns its vote back.
+//!
+//! Raft assumes that a disk never forgets, and a member cannot tell that its own is old. So after every
+//! start it keeps out of Raft until one of two things has happened:
+//!
+//! - **A leader admits it.** The leader first commits an entry without it. That shows the leader to be
+//!   current, and spoils any election that a forgotten vote could still decide.
+//! - **There is no leader.** It has the others raise their terms far past any that it can have voted in,
+//!   which stops what it may have acknowledged from committing later. It then takes the highest log
+//!   among a majority plus one as its floor: one of those may be old too, and the rest still overlap
+//!   every majority.
+//!
+//! Either way it votes for no log below the floor, and does not stand until its own has reached it.
+
+use std::collections::BTreeMap;
+
+use super::wire::{Position, Standing};
+use crate::{Micros, StationId};
+
+/// More terms than any failing election goes through.
+const TERM_LEAP: u64 = 1 << 20;
+
+pub(super) enum Rejoin {
+    Asking(Inquiry),
+    /// In Raft again, but with a log below the floor.
+    Behind {
+        floor: Position,
+        admitted: bool,
+        since: Micros,
+    },
+    Done,
+}
+
+pub(super) struct Inquiry {
+    pub nonce: u64,
+    /// The term that the others are being asked to take, or zero while there may be a leader.
+    pub raise_to: u64,
+    pub asked_at: Option<Micros>,
+    /// When the inquiry began, or last heard of a leader.
+    leaderless_since: Micros,
+    answers: BTreeMap<StationId, Standing>,
+}
+
+impl Inquiry {
+    pub fn new(now: Micros, nonce: u64) -> Inquiry {
+        Inquiry {
+            nonce,
+            raise_to: 0,
+            asked_at: None,
+            leaderless_since: now,
+            answers: BTreeMap::new(),
+        }
+    }
+
+    pub fn note(&mut self, now: Micros, from: StationId, standing: Standing) {
+        if standing.led {
+            self.leaderless_since = now;
+            // A leader at a lower term is about to be deposed by our own question.
+            if standing.term >= self.raise_to {
+                self.raise_to = 0;
+            }
+        }
+        self.answers.insert(from, standing);
+    }
+
+    /// Moves the inquiry on, given our own standing among the answers. Returns the floor, once there
+    /// is one. Stragglers are waited for until `grace` has passed.
+    pub fn review(&mut self, now: Micros, voters: &[StationId], grace: Micros) -> Option<Position> {
+        let counts = |standing: &&Standing| {
+            !standing.led && (standing.last.is_none() || standing.term >= self.raise_to)
+        };
+        let answers: Vec<_> =
+            voters.iter().filter_map(|id| self.answers.get(id)).filter(counts).collect();
+        let logs = answers.iter().filter_map(|standing| standing.last);
+        let majority = voters.len() / 2 + 1;
+        let everyone = answers.len() == voters.len() && logs.clone().count() >= majority;
+        let enough = logs.clone().count() > majority && now - self.leaderless_since > grace;
+        if !everyone && !enough {
+            return None;
+        }
+        if self.raise_to > 0 {
+            return logs.max();
+        }
+        let highest = self.answers.values().map(|standing| standing.term).max()?;
+        self.raise_to = (highest / TERM_LEAP + 2).saturating_mul(TERM_LEAP);
+        self.asked_at = None;
+        None
+    }
+}
+
+impl Rejoin {
+    /// Whether we may vote for a candidate whose log ends at `theirs`.
+    pub fn may_vote_for(&self, theirs: Position) -> bool {
+        match self {
+            Rejoin::Asking(_) => false,
+            Rejoin::Behind { floor, admitted, .. } => !admitted && theirs >= *floor,
+            Rejoin::Done => true,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn floor_from(logs: &[Option<u64>], voters: u32) -> Option<u64> {
+        let voters: Vec<_> = (0..voters).map(StationId).collect();
+        let mut inquiry = Inquiry::new(0, 0);
+        let mut ask = || {
+            for (id, index) in voters.iter().zip(logs) {
+                let last = index.map(|index| Position { term: 1, index });
+                inquiry.note(10, *id, Standing { term: inquiry.raise_to, last, led: false });
+            }
+            inquiry.review(10, &voters, 5)
+        };
+        assert_eq!(ask(), None, "no floor is taken before the terms are raised");
+        ask().map(|floor| floor.index)
+    }
+
+    #[test]
+    fn a_bare_majority_is_not_enough_because_one_of_its_disks_may_be_old() {
+        assert_eq!(floor_from(&[Some(4), Some(9), Some(9)], 5), None);
+        assert_eq!(floor_from(&[Some(4), Some(9), Some(9), Some(11)], 5), Some(11));
+    }
+
+    #[test]
+    fn an_empty_disk_counts_only_when_everyone_has_answered() {
+        assert_eq!(floor_from(&[None, Some(9), Some(9), Some(9)], 5), None);
+        assert_eq!(floor_from(&[None, Some(9), Some(8)], 3), Some(9));
+        assert_eq!(floor_from(&[None, None, Some(8)], 3), None);
+    }
+}

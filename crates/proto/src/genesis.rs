@@ -1,0 +1,119 @@
+//! What is fixed when a run is founded.
+
+use relaywood_optim::Params;
+use serde::{Deserialize, Serialize};
+
+use crate::council::seats;
+use crate::{Digest, Layout, Roster, StationId};
+
+/// When a station passes on sums that are not sealed yet.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Relaying {
+    /// Inward once, when the round closes here. Outward a few times, as far as the link has room.
+    #[default]
+    Paced,
+    /// In every direction as soon as the link is idle. The earliest news, and the most traffic.
+    Prompt,
+    /// One parcel per edge per round: inward when the round closes here, outward with the seal.
+    Once,
+}
+
+/// The run's settings. Whatever is `None` the cluster chooses for itself.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Settings {
+    /// A description of the architecture, so that a station with another can be told what differs.
+    pub model: String,
+    /// The model's size and fragments.
+    pub layout: Layout,
+    /// The rate that suits synchronous SGD with momentum 0.9 on this task.
+    pub sync_rate: f32,
+    /// How long training is meant to take. The rate falls towards the end.
+    pub planned_s: f32,
+    /// The L2 distance that one message can move the model. Infinity lifts every limit on norms.
+    pub norm_bound: f32,
+    /// Updates older than this many sweeps are down-weighted.
+    pub staleness_bound: Option<u32>,
+    /// Updates older than this many sweeps are refused.
+    pub refuse_after: Option<u32>,
+    /// The length of a round.
+    pub round_ms: Option<u32>,
+    /// The size of the council.
+    pub council_size: Option<u32>,
+    /// If not zero, the tree is planned at least this many hops across.
+    pub min_diameter: u32,
+    /// When unsealed sums are passed on.
+    pub relaying: Relaying,
+}
+
+impl Settings {
+    /// The defaults for a model that starts at `weights`.
+    pub fn new(weights: &[f32], roster: &Roster, sync_rate: f32, planned_s: f32) -> Settings {
+        let slowest_mbit = roster.iter().map(|(_, s)| s.link_mbit).fold(f32::INFINITY, f32::min);
+        let norm = weights.iter().map(|w| f64::from(*w).powi(2)).sum::<f64>().sqrt() as f32;
+        Settings {
+            model: String::new(),
+            layout: Layout::choose(weights.len(), slowest_mbit),
+            sync_rate,
+            planned_s,
+            // Far more than an honest round needs, and far less than would erase the model.
+            norm_bound: (norm / 8.0).max(1.0),
+            staleness_bound: None,
+            refuse_after: None,
+            round_ms: None,
+            council_size: None,
+            min_diameter: 0,
+            relaying: Relaying::default(),
+        }
+    }
+}
+
+/// The founding record. Every station starts with a copy, and its digest names the run.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Genesis {
+    /// A name for people.
+    pub name: String,
+    /// The settings.
+    pub settings: Settings,
+    /// The founding roster.
+    pub roster: Roster,
+    /// The founding council. Its members' disks must be prepared with [`founding_writes`].
+    ///
+    /// [`founding_writes`]: crate::founding_writes
+    pub council: Vec<StationId>,
+    /// The digest of each fragment's first state.
+    pub initial: Vec<Digest>,
+}
+
+impl Genesis {
+    /// Founds a run. The council is chosen among the stations for which `present` holds; if that
+    /// leaves seats empty, the running cluster fills them.
+    pub fn new(
+        name: String,
+        settings: Settings,
+        roster: Roster,
+        weights: &[f32],
+        present: impl Fn(StationId) -> bool,
+    ) -> Genesis {
+        let mut council = Vec::new();
+        while let Some(recruit) = seats::recruit(&settings, &roster, &council, &present) {
+            council.push(recruit);
+        }
+        let initial = first_params(&settings.layout, weights).map(|p| Digest::of_params(&p));
+        Genesis { name, initial: initial.collect(), settings, roster, council }
+    }
+
+    /// The run's identity.
+    pub fn digest(&self) -> Digest {
+        Digest::of(self)
+    }
+}
+
+/// Each fragment's state in a model that starts at `weights`.
+pub(crate) fn first_params(layout: &Layout, weights: &[f32]) -> impl Iterator<Item = Params> {
+    layout.fragment_ids().map(move |fragment| {
+        let mut part = Vec::with_capacity(layout.len(fragment));
+        layout.gather(fragment, weights, &mut part);
+        Params::new(part)
+    })
+}

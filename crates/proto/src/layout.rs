@@ -1,0 +1,114 @@
+//! How the model is cut into fragments, and which round belongs to which.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{FragmentId, Round};
+
+const MAX_FRAGMENT_LEN: usize = 1 << 20;
+/// What one parameter of a sealed sum is assumed to take before any has been measured.
+pub(crate) const NOMINAL_BITS: f32 = 5.0;
+
+/// The model's parameters are one flat list, dealt out to the fragments a block at a time. Every
+/// fragment so gets its share of every layer, and one grid and one clip suit them all.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Layout {
+    /// The model's size.
+    pub parameters: usize,
+    /// The number of fragments, and so of rounds in a sweep.
+    pub fragments: u32,
+}
+
+impl Layout {
+    /// One fragment if the slowest link carries the model quickly. Otherwise several, so that a hop
+    /// takes only a small part of a sweep.
+    pub fn choose(parameters: usize, slowest_mbit: f32) -> Layout {
+        let transit_s = parameters as f32 * NOMINAL_BITS / (slowest_mbit * 1e6);
+        let for_links = ((transit_s / 0.08) as usize).clamp(1, 8).min(parameters.div_ceil(1024));
+        let fragments = for_links.max(parameters.div_ceil(MAX_FRAGMENT_LEN)).max(1);
+        Layout { parameters, fragments: fragments as u32 }
+    }
+
+    fn block_len(&self) -> usize {
+        (self.parameters / self.fragments as usize / 128).clamp(1, 8192)
+    }
+
+    /// Every fragment.
+    pub fn fragment_ids(&self) -> impl Iterator<Item = FragmentId> + use<> {
+        (0..self.fragments).map(FragmentId)
+    }
+
+    /// The parts of the flat list that make up a fragment, in order.
+    pub fn blocks(&self, fragment: FragmentId) -> impl Iterator<Item = Range<usize>> + use<> {
+        let (total, fragments) = (self.parameters, self.fragments as usize);
+        let len = if fragments == 1 { total.max(1) } else { self.block_len() };
+        (fragment.index() * len..total).step_by(len * fragments).map(move |i| i..total.min(i + len))
+    }
+
+    /// The number of parameters in a fragment.
+    pub fn len(&self, fragment: FragmentId) -> usize {
+        self.blocks(fragment).map(|block| block.len()).sum()
+    }
+
+    /// Copies a fragment's part of `model` into `out`, replacing what was there.
+    pub fn gather(&self, fragment: FragmentId, model: &[f32], out: &mut Vec<f32>) {
+        out.clear();
+        self.blocks(fragment).for_each(|block| out.extend_from_slice(&model[block]));
+    }
+
+    /// Copies a fragment's `values` to their places in `model`.
+    pub fn scatter(&self, fragment: FragmentId, mut values: &[f32], model: &mut [f32]) {
+        for block in self.blocks(fragment) {
+            let (head, rest) = values.split_at(block.len());
+            model[block].copy_from_slice(head);
+            values = rest;
+        }
+    }
+
+    /// The fragment that a round changes. Round 1 changes fragment 0.
+    pub fn fragment_of(&self, round: Round) -> FragmentId {
+        FragmentId((round.0.saturating_sub(1) % u64::from(self.fragments)) as u32)
+    }
+
+    /// The first round of `fragment` that comes after `round`.
+    pub fn next_round(&self, fragment: FragmentId, round: Round) -> Round {
+        let fragments = u64::from(self.fragments);
+        round + (1 + (u64::from(fragment.0) + fragments - round.0 % fragments) % fragments)
+    }
+
+    /// The whole sweeps from `base` to `round`: an update's age.
+    pub fn age(&self, base: Round, round: Round) -> u32 {
+        u32::try_from(round.since(base) / u64::from(self.fragments)).unwrap_or(u32::MAX)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_fragments_cover_the_model_once() {
+        let layout = Layout { parameters: 10_007, fragments: 3 };
+        let model: Vec<f32> = (0..10_007).map(|i| i as f32).collect();
+        let (mut rebuilt, mut part) = (vec![-1.0; 10_007], Vec::new());
+        for fragment in layout.fragment_ids() {
+            layout.gather(fragment, &model, &mut part);
+            layout.scatter(fragment, &part, &mut rebuilt);
+        }
+        assert_eq!(rebuilt, model);
+        assert_eq!(layout.fragment_ids().map(|f| layout.len(f)).sum::<usize>(), 10_007);
+    }
+
+    #[test]
+    fn rounds_take_the_fragments_in_turn() {
+        let layout = Layout { parameters: 100, fragments: 3 };
+        for round in (0..10).map(Round) {
+            for fragment in layout.fragment_ids() {
+                let next = layout.next_round(fragment, round);
+                assert_eq!(layout.fragment_of(next), fragment);
+                assert!((1..=3).contains(&next.since(round)));
+            }
+        }
+    }
+}

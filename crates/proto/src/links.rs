@@ -1,0 +1,198 @@
+//! The connections that this station dials, and what their pings say of the far ends.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use crate::effects::Effects;
+use crate::schedule::Recent;
+use crate::{
+    EdgeId, Link, MS, Message, Micros, Output, Ping, Pulse, Report, Round, SECOND, StationId,
+};
+
+/// The time between pings to a parent.
+pub(crate) const BEAT: Micros = 100 * MS;
+/// The time between pings to a station that is only kept in reserve.
+pub(crate) const SLOW_BEAT: Micros = 4 * BEAT;
+/// How much later than usual an answer must be to count as silence. Being wrong costs little: a
+/// station leaves its parent only for another that has answered meanwhile.
+const SLACK: Micros = 100 * MS;
+/// A connection that nobody has wanted for this long is closed.
+const LINGER: Micros = 3 * SECOND;
+/// A connection that has been silent this long is dialled afresh, rather than left to TCP's back-off.
+const GIVE_UP: Micros = 3 * SECOND;
+const MAX_UNANSWERED: usize = 64;
+
+/// A peer's latest pulse.
+#[derive(Clone, Debug)]
+pub(crate) struct Answer {
+    pub pulse: Pulse,
+    pub at: Micros,
+    /// How many rounds the peer was ahead of us when it arrived.
+    pub lead: i64,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum State {
+    Closed { retry_at: Micros },
+    Dialling { since: Micros },
+    Open,
+}
+
+struct Peer {
+    state: State,
+    failures: u32,
+    wanted_at: Micros,
+    beat: Micros,
+    pinged_at: Option<Micros>,
+    unanswered: VecDeque<Micros>,
+    round_trips: Recent,
+    /// How long an answer may take.
+    patience: Micros,
+    answer: Option<Answer>,
+}
+
+#[derive(Default)]
+pub(crate) struct Links {
+    peers: BTreeMap<StationId, Peer>,
+}
+
+impl Links {
+    /// Asks for a connection, pinged every `beat`. The wish must be renewed before each `advance`.
+    pub fn want(&mut self, now: Micros, id: StationId, beat: Micros) {
+        let peer = self.peers.entry(id).or_insert_with(|| Peer {
+            state: State::Closed { retry_at: now },
+            failures: 0,
+            wanted_at: now,
+            beat,
+            pinged_at: None,
+            unanswered: VecDeque::new(),
+            round_trips: Recent::default(),
+            patience: SECOND,
+            answer: None,
+        });
+        peer.beat = if peer.wanted_at == now { peer.beat.min(beat) } else { beat };
+        peer.wanted_at = now;
+    }
+
+    /// Has the next `advance` ping this peer whether or not it is time.
+    pub fn ping_soon(&mut self, id: StationId) {
+        if let Some(peer) = self.peers.get_mut(&id) {
+            peer.pinged_at = None;
+        }
+    }
+
+    /// Whether the next `advance` would ping this peer. A report is worth gathering only then.
+    pub fn ping_is_due(&self, now: Micros, id: StationId) -> bool {
+        self.peers.get(&id).is_some_and(|peer| peer.ping_is_due(now))
+    }
+
+    /// Dials, pings and hangs up. `tie` is the parent, with what its ping carries.
+    pub fn advance(
+        &mut self,
+        now: Micros,
+        effects: &mut Effects,
+        mut tie: Option<(StationId, (EdgeId, Report))>,
+    ) {
+        self.peers.retain(|id, peer| {
+            let wanted = now - peer.wanted_at < LINGER;
+            if !wanted && !matches!(peer.state, State::Closed { .. }) {
+                effects.hang_up(Link::Out(*id));
+            }
+            wanted
+        });
+        for (&id, peer) in &mut self.peers {
+            if peer.give_up_at().is_some_and(|at| effects.is_due(now, at)) {
+                effects.hang_up(Link::Out(id));
+                peer.close(now);
+            }
+            match peer.state {
+                State::Closed { retry_at } if effects.is_due(now, retry_at) => {
+                    peer.state = State::Dialling { since: now };
+                    effects.outputs.push_back(Output::Dial(id));
+                }
+                State::Open if peer.ping_is_due(now) => {
+                    peer.pinged_at = Some(now);
+                    peer.unanswered.push_back(now);
+                    let tie = tie.take_if(|(parent, _)| *parent == id).map(|(_, tie)| tie);
+                    effects.send(Link::Out(id), Message::Ping(Ping { sent_at: now, tie }));
+                }
+                _ => {}
+            }
+            if let Some(pinged_at) = peer.pinged_at {
+                effects.is_due(now, pinged_at + peer.beat);
+            }
+        }
+    }
+
+    /// Returns whether the connection is still wanted.
+    pub fn handle_connected(&mut self, id: StationId) -> bool {
+        let Some(peer) = self.peers.get_mut(&id) else { return false };
+        peer.state = State::Open;
+        peer.pinged_at = None;
+        true
+    }
+
+    pub fn handle_disconnected(&mut self, now: Micros, id: StationId) {
+        if let Some(peer) = self.peers.get_mut(&id) {
+            peer.close(now);
+        }
+    }
+
+    pub fn handle_pulse(&mut self, now: Micros, id: StationId, pulse: Pulse, our_round: Round) {
+        let Some(peer) = self.peers.get_mut(&id) else { return };
+        if let Some(echo) = pulse.echo.filter(|echo| peer.unanswered.contains(echo)) {
+            peer.unanswered.retain(|sent_at| *sent_at > echo);
+            peer.round_trips.push(now - echo);
+            let [usual, worst] = [0.5, 0.97].map(|q| peer.round_trips.quantile(q).unwrap_or(0));
+            peer.patience = worst + SLACK.max(worst - usual).max(usual / 2);
+            peer.failures = 0;
+        }
+        let lead = pulse.round.0 as i64 - our_round.0 as i64;
+        peer.answer = Some(Answer { pulse, at: now, lead });
+    }
+
+    /// The latest pulse on the present connection.
+    pub fn answer(&self, id: StationId) -> Option<&Answer> {
+        self.peers.get(&id)?.answer.as_ref()
+    }
+
+    /// When the oldest unanswered ping starts to look late, and when it amounts to silence.
+    pub fn overdue_at(&self, id: StationId) -> Option<(Micros, Micros)> {
+        let peer = self.peers.get(&id)?;
+        let silent_at = peer.unanswered.front()? + peer.patience;
+        Some((silent_at - SLACK / 2, silent_at))
+    }
+
+    pub fn is_silent(&self, now: Micros, id: StationId) -> bool {
+        self.overdue_at(id).is_some_and(|(_, silent_at)| now >= silent_at)
+    }
+
+    /// The usual round trip to a peer.
+    pub fn round_trip(&self, id: StationId) -> Option<Micros> {
+        self.peers.get(&id)?.round_trips.quantile(0.5)
+    }
+}
+
+impl Peer {
+    fn close(&mut self, now: Micros) {
+        self.state = State::Closed { retry_at: now + ((25 * MS) << self.failures.min(5)) };
+        self.failures = self.failures.saturating_add(1);
+        self.unanswered.clear();
+        self.answer = None;
+    }
+
+    fn give_up_at(&self) -> Option<Micros> {
+        // Each failure allows longer, in case the path is merely slower than anything seen so far.
+        let allowed = GIVE_UP * Micros::from(1 + self.failures.min(6) / 2);
+        match self.state {
+            State::Closed { .. } => None,
+            State::Dialling { since } => Some(since + allowed),
+            State::Open => Some(self.unanswered.front()? + allowed.max(2 * self.patience)),
+        }
+    }
+
+    fn ping_is_due(&self, now: Micros) -> bool {
+        // A ping may go a little early, so that those to different peers share a wake-up.
+        let due = |at: Micros| now >= at + self.beat * 7 / 8;
+        self.unanswered.len() < MAX_UNANSWERED && self.pinged_at.is_none_or(due)
+    }
+}

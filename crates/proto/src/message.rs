@@ -1,0 +1,234 @@
+//! What stations say to each other.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use relaywood_optim::Survey;
+use serde::{Deserialize, Serialize};
+
+use crate::council::CouncilMessage;
+use crate::{
+    Books, Entry, FragmentId, Layout, Micros, Packed, Rejection, Round, Schedule, Seal, StationId,
+};
+
+/// The most relays or leaves that one report names.
+pub(crate) const MAX_REPORTED: usize = 64;
+/// The deepest that a station can be.
+pub(crate) const MAX_DEPTH: usize = 1024;
+/// Clock readings and rounds stay below this, so that no sum of a few of them overflows.
+const MAX_NUMBER: u64 = 1 << 56;
+
+/// One life of a tree edge. A child numbers its edges, so that what is still in flight from an old one
+/// cannot enter a new one's tally.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EdgeId(pub u32);
+
+/// A connection carries two streams of messages, each in order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lane {
+    /// Small messages. They may overtake bulk ones, and are never overtaken by them.
+    Control,
+    /// Messages with vectors.
+    Bulk,
+}
+
+/// A message between two stations.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Message {
+    /// From the station that dialled: are you there?
+    Ping(Ping),
+    /// The answer.
+    Pulse(Pulse),
+    /// From a station that takes the receiver as its parent.
+    Attach {
+        /// The new edge.
+        edge: EdgeId,
+        /// The child's newest seal.
+        round: Round,
+    },
+    /// A sum on its way, in either direction.
+    Parcel(Parcel),
+    /// From a parent: a seal, and what the child lacks of its sum.
+    Sealed {
+        /// The edge.
+        edge: EdgeId,
+        /// The seal.
+        seal: Arc<Seal>,
+        /// The sum, or part of it.
+        remainder: Remainder,
+    },
+    /// From a parent whose child is too far behind for seals: the books as of a seal.
+    Books {
+        /// The edge.
+        edge: EdgeId,
+        /// The seal that vouches for them.
+        seal: Arc<Seal>,
+        /// The books.
+        books: Box<Books>,
+    },
+    /// From a child: one of its fragments is behind its books.
+    Want {
+        /// The edge.
+        edge: EdgeId,
+        /// The fragment.
+        fragment: FragmentId,
+        /// The round that the child's copy has reached, if it has one.
+        have: Option<Round>,
+    },
+    /// From a parent: a fragment's state as of the seals sent before this message.
+    Image {
+        /// The edge.
+        edge: EdgeId,
+        /// The fragment.
+        fragment: FragmentId,
+        /// Its weights and momentum, as little-endian floats.
+        tensors: Vec<Bytes>,
+    },
+    /// Between members of the council.
+    Council(CouncilMessage),
+}
+
+/// A round, a manifest and one summed vector.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Parcel {
+    /// The edge that it crosses.
+    pub edge: EdgeId,
+    /// The sender's clock when it was due to leave, from which the parent learns the edge's delay.
+    pub sent_at: Micros,
+    /// The round that it is offered to.
+    pub round: Round,
+    /// The updates in the sum, sorted.
+    pub manifest: Arc<[Entry]>,
+    /// The sum of the checksums that the origins gave.
+    pub checksum: u32,
+    /// The sum.
+    pub sum: Packed,
+}
+
+/// What turns an edge's tally into the sealed sum.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Remainder {
+    /// The whole sum. The tally is not used.
+    Whole(Packed),
+    /// The sealed sum minus every parcel sent outward, and minus the first few sent inward.
+    Beyond {
+        /// How many of the child's parcels for this round had arrived.
+        inward: u32,
+        /// The difference.
+        rest: Packed,
+    },
+    /// Nothing, because the child has said that its copy of this fragment is behind.
+    Withheld,
+}
+
+/// A request for a [`Pulse`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Ping {
+    /// The sender's clock.
+    pub sent_at: Micros,
+    /// From a child: its edge and its report. A ping without them ends any edge.
+    pub tie: Option<(EdgeId, Report)>,
+}
+
+/// What a branch tells the leader. Reports are merged on the way, so their size hardly grows.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    /// The stations in the branch.
+    pub reach: u32,
+    /// Their speeds, delays, norms and losses.
+    pub survey: Survey,
+    /// Planned parents, each with a station in the branch that has had to leave it.
+    pub deserted: Vec<(StationId, StationId)>,
+    /// Partly trusted stations, each with a parent that is not its sponsor.
+    pub adopted: Vec<(StationId, StationId)>,
+}
+
+/// A station's account of itself, for a station that is or might become its child.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Pulse {
+    /// The ping's `sent_at`, or none if the pulse was not asked for.
+    pub echo: Option<Micros>,
+    /// The edge that the sender has with the receiver.
+    pub edge: Option<EdgeId>,
+    /// The sender's newest seal.
+    pub round: Round,
+    /// Whether it has the whole model and takes children.
+    pub serving: bool,
+    /// Its ancestors and then itself, from as near the centre as it knows.
+    pub path: Vec<StationId>,
+    /// Whether the path starts at the leader.
+    pub rooted: bool,
+    /// By when the child must send each round's parcel, on the child's own clock.
+    pub schedule: Option<Schedule>,
+    /// The leader's horizon, and at most how long ago that was so.
+    pub horizon: Option<(Round, Micros)>,
+}
+
+impl Report {
+    /// Adds another branch's report.
+    pub fn merge(&mut self, other: &Report) {
+        fn unite<T: Ord + Copy>(ours: &mut Vec<T>, theirs: &[T]) {
+            ours.extend(theirs);
+            ours.sort_unstable();
+            ours.dedup();
+            ours.truncate(MAX_REPORTED);
+        }
+        self.reach = self.reach.saturating_add(other.reach);
+        self.survey.merge(&other.survey);
+        unite(&mut self.deserted, &other.deserted);
+        unite(&mut self.adopted, &other.adopted);
+    }
+
+    fn is_sane(&self) -> bool {
+        self.survey.is_sane() && self.deserted.len().max(self.adopted.len()) <= MAX_REPORTED
+    }
+}
+
+impl Message {
+    /// The most bytes that an honest message takes. Check a frame's length before allocating it.
+    pub fn max_len(layout: &Layout, stations: usize) -> usize {
+        (1 << 20) + 16 * layout.len(FragmentId(0)) + 2048 * stations
+    }
+
+    /// The message's bytes.
+    pub fn encode(&self) -> Vec<u8> {
+        crate::encode(self)
+    }
+
+    /// Reverses [`encode`](Self::encode).
+    pub fn decode(bytes: &[u8]) -> Result<Message, Rejection> {
+        match postcard::take_from_bytes(bytes) {
+            Ok((message, [])) => Ok(message),
+            _ => Err(Rejection::Malformed("bytes that are not a message")),
+        }
+    }
+
+    /// The lane that the message takes.
+    pub fn lane(&self) -> Lane {
+        match self {
+            Message::Ping(_) | Message::Pulse(_) | Message::Attach { .. } => Lane::Control,
+            Message::Want { .. } => Lane::Control,
+            Message::Council(message) if !message.is_bulk() => Lane::Control,
+            _ => Lane::Bulk,
+        }
+    }
+
+    /// Whether every number is in the range that the rest of the protocol assumes.
+    pub(crate) fn is_sane(&self) -> bool {
+        let time = |at: Micros| at.unsigned_abs() < MAX_NUMBER;
+        match self {
+            Message::Ping(ping) => {
+                time(ping.sent_at) && ping.tie.as_ref().is_none_or(|(_, report)| report.is_sane())
+            }
+            Message::Pulse(pulse) => {
+                pulse.echo.is_none_or(time)
+                    && pulse.round.0 < MAX_NUMBER
+                    && (1..=MAX_DEPTH).contains(&pulse.path.len())
+                    && pulse.horizon.is_none_or(|(_, age)| age >= 0 && time(age))
+                    && pulse.schedule.is_none_or(|s| time(s.at) && s.is_sane())
+            }
+            Message::Parcel(parcel) => time(parcel.sent_at),
+            _ => true,
+        }
+    }
+}

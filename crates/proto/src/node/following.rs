@@ -1,0 +1,187 @@
+//! Following the seals, and catching up.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use super::Node;
+use crate::replica::{Fragment, Sealed};
+use crate::{
+    Amendment, Books, Chain, EdgeId, Entry, Event, FragmentId, Link, Message, Packed, Rejection,
+    Remainder, Round, Seal, StationId, Vector,
+};
+
+/// A round's whole sum, with its coded form if it came that way.
+pub(super) struct Whole {
+    pub vector: Vector,
+    pub packed: Option<Packed>,
+}
+
+impl Node {
+    pub(super) fn on_sealed(
+        &mut self,
+        seal: Arc<Seal>,
+        remainder: Remainder,
+    ) -> Result<(), Rejection> {
+        let round = seal.round;
+        if round > self.chain.round() + 1 {
+            self.change_parent(None, "the parent skipped a seal");
+            return Ok(());
+        }
+        let is_next = round > self.chain.round();
+        if !is_next && !self.replica.awaits(round) {
+            return Ok(());
+        }
+        let sum = match remainder {
+            Remainder::Whole(packed) => Some(self.unpack_whole(round, packed)?),
+            Remainder::Beyond { inward, rest } if is_next => {
+                let rest = self.unpack_whole(round, rest)?.vector;
+                let vector = self.relay.get(round).and_then(|open| open.complete(inward, rest));
+                Some(Whole {
+                    vector: vector.ok_or(Rejection::Mismatch("the edge's tally"))?,
+                    packed: None,
+                })
+            }
+            _ => None,
+        };
+        self.apply(seal, sum)
+    }
+
+    pub(super) fn unpack_whole(&self, round: Round, packed: Packed) -> Result<Whole, Rejection> {
+        let layout = self.chain.layout();
+        Ok(Whole {
+            vector: packed.unpack(layout.len(layout.fragment_of(round)))?,
+            packed: Some(packed),
+        })
+    }
+
+    /// Carries out a seal that is the chain's next, or an older one that a fragment still awaits.
+    /// Nothing changes unless everything checks.
+    pub(super) fn apply(&mut self, seal: Arc<Seal>, sum: Option<Whole>) -> Result<(), Rejection> {
+        let manifest = if seal.round > self.chain.round() {
+            Some(self.chain.check_next(&seal, &*self.keys)?)
+        } else {
+            self.chain.check_signature(&seal, &*self.keys)?;
+            None
+        };
+        if sum.as_ref().is_some_and(|sum| sum.vector.digest() != seal.sum) {
+            return Err(Rejection::Mismatch("the seal's digest of the sum"));
+        }
+        if let Some(sum) = sum.as_ref().filter(|_| self.replica.awaits(seal.round)) {
+            let id = self.chain.layout().fragment_of(seal.round);
+            match self.replica.step(&seal, &sum.vector) {
+                Ok(moved) => self.effects.event(Event::Stepped { round: seal.round, moved }),
+                // The seal and the sum are good, so it is our copy that is not. It will be fetched.
+                Err(Rejection::Mismatch(_)) => {
+                    self.replica.set(id, None);
+                    self.asked.remove(&id);
+                }
+                Err(rejection) => return Err(rejection),
+            }
+        }
+        self.progress_at = self.now;
+        if let Some(manifest) = manifest {
+            self.extend_chain(seal, manifest.into(), sum);
+        }
+        Ok(())
+    }
+
+    fn extend_chain(&mut self, seal: Arc<Seal>, manifest: Arc<[Entry]>, sum: Option<Whole>) {
+        let round = seal.round;
+        self.chain.enter(&seal, &manifest);
+        self.chain.set_head(seal.clone());
+        self.applied_at = self.now;
+        self.usual_entries = (3 * self.usual_entries + manifest.len()) / 4;
+        let sum_bytes = sum.as_ref().and_then(|sum| Some(sum.packed.as_ref()?.0.len()));
+        self.effects.event(Event::Applied {
+            seal: seal.clone(),
+            manifest: manifest.clone(),
+            sum_bytes,
+        });
+
+        let open = self.relay.close(round);
+        if let Some(Whole { vector, packed }) =
+            sum.filter(|_| self.chain.roster().may_relay(self.me))
+        {
+            let vector = Arc::new(vector);
+            let sealed = Sealed::new(seal.clone(), &vector, packed);
+            let by_raft = |id| self.council.as_ref().is_some_and(|council| council.feeds(id));
+            self.children.pass_on(
+                &self.chain,
+                (&sealed, &vector),
+                open.as_ref(),
+                by_raft,
+                &mut self.effects,
+            );
+            self.replica.remember(sealed);
+        }
+        self.settle_offers(&manifest);
+        let reshapes =
+            |amendment| !matches!(amendment, &Amendment::Terms(_) | &Amendment::Sponsor { .. });
+        if seal.amendments.iter().any(reshapes) {
+            self.replan();
+        }
+    }
+
+    pub(super) fn on_books(
+        &mut self,
+        peer: StationId,
+        seal: Arc<Seal>,
+        books: Books,
+    ) -> Result<(), Rejection> {
+        if seal.round <= self.chain.round() {
+            return Ok(());
+        }
+        self.chain.check_signature(&seal, &*self.keys)?;
+        self.chain = Chain::resume(*self.chain.layout(), seal, books)?;
+        (self.applied_at, self.progress_at) = (self.now, self.now);
+        self.effects.event(Event::Restored { round: self.chain.round(), from: Some(peer) });
+        self.relay.close(self.chain.round());
+        self.outbox.settle(&self.chain, &[], &mut self.effects);
+        self.asked.clear();
+        self.replan();
+        Ok(())
+    }
+
+    pub(super) fn on_image(&mut self, id: FragmentId, tensors: &[Bytes]) -> Result<(), Rejection> {
+        let mark = self.chain.books().marks.get(id.index());
+        let mark = mark.ok_or(Rejection::Malformed("an image of no fragment"))?;
+        if self.replica.current(&self.chain, id).is_none() {
+            let fragment = Fragment::from_tensors(mark.round, tensors, self.chain.layout().len(id));
+            let fragment = fragment.filter(|fragment| fragment.digest == mark.state);
+            self.replica.set(
+                id,
+                Some(fragment.ok_or(Rejection::Mismatch("the books' digest of the state"))?),
+            );
+            self.progress_at = self.now;
+        }
+        Ok(())
+    }
+
+    pub(super) fn on_want(
+        &mut self,
+        peer: StationId,
+        edge: EdgeId,
+        fragment: FragmentId,
+        have: Option<Round>,
+    ) -> Result<(), Rejection> {
+        if fragment.0 >= self.chain.layout().fragments {
+            return Err(Rejection::Malformed("a request for no fragment"));
+        }
+        if let Some(child) = self.children.on_edge(peer, edge) {
+            child.want(fragment, have);
+        }
+        Ok(())
+    }
+
+    pub(super) fn ask_for_fragments(&mut self) {
+        let Some(parent) = self.uplink.parent() else { return };
+        self.asked.retain(|id| self.replica.current(&self.chain, *id).is_none());
+        for (fragment, have) in self.replica.behind(&self.chain) {
+            if self.asked.insert(fragment) {
+                let want = Message::Want { edge: parent.edge, fragment, have };
+                self.effects.send(Link::Out(parent.station), want);
+            }
+        }
+    }
+}

@@ -1,0 +1,224 @@
+//! This station as a member of the council, and as its leader.
+
+use rand::Rng;
+
+use super::Node;
+use crate::council::{self, Circumstances, Council};
+use crate::links::BEAT;
+use crate::sealer::{Desk, MAX_WINDOW, Proposal, Sealer};
+use crate::steward::Steward;
+use crate::{Amendment, CouncilMessage, Event, File, Rejection, Report, SECOND, StationId};
+
+/// One term as the root of the tree.
+pub(super) struct Leadership {
+    term: u64,
+    /// There is none until the chain has every seal of the earlier terms.
+    sealer: Option<Sealer>,
+    steward: Steward,
+}
+
+impl Node {
+    pub(super) fn sealer(&self) -> Option<&Sealer> {
+        self.leadership.as_ref()?.sealer.as_ref()
+    }
+
+    pub(super) fn on_council(
+        &mut self,
+        peer: StationId,
+        message: CouncilMessage,
+    ) -> Result<(), Rejection> {
+        if !self.chain.roster().is_trusted(peer) {
+            return Err(Rejection::Forbidden("council business from a partly trusted station"));
+        }
+        let seated = self.chain.books().council.contains(&peer);
+        match &mut self.council {
+            Some(council) if seated || council.members().any(|member| member == peer) => {
+                council.handle_message(self.now, peer, message, &mut self.effects);
+            }
+            Some(_) => {}
+            None => council::answer_without_seat(peer, &message, &mut self.effects),
+        }
+        Ok(())
+    }
+
+    pub(super) fn advance_council(&mut self) {
+        self.take_or_leave_seat();
+        if let Some(council) = &mut self.council {
+            let roster = self.chain.roster();
+            let mut seats = self.chain.books().council.clone();
+            seats.sort_by(|a, b| roster.link_mbit(*b).total_cmp(&roster.link_mbit(*a)));
+            let mut round_trip = 0;
+            for peer in seats.iter().copied().chain(council.members()).filter(|id| *id != self.me) {
+                self.links.want(self.now, peer, 2 * BEAT);
+                round_trip =
+                    round_trip.max(self.links.round_trip(peer).unwrap_or(0).min(5 * SECOND));
+            }
+            let whole_at = self.replica.is_whole(&self.chain).then(|| self.chain.round());
+            let durable = self.checkpoints.durable_round(self.chain.layout());
+            if let Some(round) =
+                council.awaited_checkpoint().filter(|round| Some(*round) <= whole_at)
+            {
+                self.checkpoints.hurry(self.now, round, self.chain.layout());
+            }
+            council.advance(
+                self.now,
+                &Circumstances { seats: &seats, whole_at, durable, round_trip },
+                &mut self.effects,
+            );
+        }
+        self.apply_committed();
+        self.take_or_leave_lead();
+    }
+
+    fn take_or_leave_seat(&mut self) {
+        let seated = self.chain.books().council.contains(&self.me);
+        match &self.council {
+            None if seated => {
+                self.council = Some(Council::new(
+                    self.now,
+                    self.me,
+                    self.rng.random(),
+                    &[],
+                    &mut self.effects,
+                ));
+            }
+            // Books that are older than the log may simply not know of the seat yet.
+            Some(council) if !seated && self.chain.round() >= council.committed_round() => {
+                self.council = None;
+                self.effects.replace(File::Council, Vec::new());
+            }
+            _ => {}
+        }
+    }
+
+    /// Applies the seals that Raft has committed, unless the tree has brought them already.
+    fn apply_committed(&mut self) {
+        while let Some((round, bytes)) = self.council.as_mut().and_then(Council::peek_committed) {
+            let is_next = round == self.chain.round() + 1;
+            // A fragment that is behind is fetched as of the parent's seals, so we keep in step with those.
+            let must_wait = !is_next || self.replica.behind(&self.chain).next().is_some();
+            if round > self.chain.round() && must_wait {
+                return;
+            }
+            if is_next || self.replica.awaits(round) {
+                let proposal =
+                    postcard::from_bytes(&bytes).map_err(|_| Rejection::Malformed("a proposal"));
+                let applied = proposal.and_then(|Proposal { seal, sum }| {
+                    let sum = self.unpack_whole(round, sum)?;
+                    self.apply(seal, Some(sum))
+                });
+                if let Err(reason) = applied {
+                    self.effects.reject(self.me, reason);
+                }
+            }
+            self.council.iter_mut().for_each(Council::pop_committed);
+        }
+    }
+
+    fn take_or_leave_lead(&mut self) {
+        let term = self.council.as_ref().and_then(Council::leading_term);
+        if self.leadership.as_ref().map(|leadership| leadership.term) != term {
+            self.schedule = self.schedule();
+            self.leadership =
+                term.map(|term| Leadership { term, sealer: None, steward: Steward::default() });
+            self.effects.event(Event::Leading(term.is_some()));
+            if term.is_some() {
+                self.change_parent(None, "this station leads the council");
+            }
+            self.pulse_everyone();
+        }
+        let (Some(leadership), Some(council)) = (&mut self.leadership, &self.council) else {
+            return;
+        };
+        match &mut leadership.sealer {
+            Some(sealer) => {
+                sealer.note_committed(self.chain.round());
+                self.fence.hear(sealer.tip().horizon(), self.now);
+            }
+            None if council.is_established() && council.committed_round() == self.chain.round() => {
+                leadership.sealer = Some(Sealer::new(self.now, &self.chain, self.applied_at));
+                self.pulse_everyone();
+            }
+            None => {}
+        }
+    }
+
+    /// Tells everyone connected of a change, rather than have them wait for their next ping.
+    fn pulse_everyone(&mut self) {
+        for peer in self.children.guests.keys().copied().collect::<Vec<_>>() {
+            self.send_pulse(peer, None);
+        }
+    }
+
+    pub(super) fn advance_sealing(&mut self) {
+        let Some(schedule) = self.sealer().map(Sealer::schedule) else { return };
+        if !self.effects.is_due(self.now, schedule.at) {
+            return;
+        }
+        self.stirred = true;
+        let report = self.report();
+        if !self.may_seal(&report) {
+            let sealer = self.leadership.as_mut().and_then(|leadership| leadership.sealer.as_mut());
+            sealer
+                .into_iter()
+                .for_each(|sealer| sealer.postpone(self.now + schedule.period.min(BEAT) / 2));
+            return;
+        }
+        let amendments = self.amendments(&report);
+        let (Some(Leadership { sealer: Some(sealer), .. }), Some(council)) =
+            (&mut self.leadership, &mut self.council)
+        else {
+            return;
+        };
+        let desk = Desk {
+            me: self.me,
+            settings: &self.genesis.settings,
+            keys: &*self.keys,
+            replica: &self.replica,
+            report: &report,
+            bottleneck_mbit: self.plan.bottleneck_mbit(),
+        };
+        let proposal = sealer.propose(self.now, &desk, self.relay.get(schedule.round), amendments);
+        if !proposal.is_some_and(|proposal| council.propose(&proposal)) {
+            council.resign();
+        }
+    }
+
+    /// A council that can reach under a third of the roster would train on those stations' data alone,
+    /// and make everyone else's updates stale. Once training is over, what is left drains regardless.
+    fn may_seal(&self, report: &Report) -> bool {
+        self.sealer().is_some_and(|sealer| {
+            let in_reach = report.reach.saturating_mul(3) >= self.chain.roster().size();
+            let in_flight = sealer.tip().round().since(self.chain.round());
+            in_flight < MAX_WINDOW / 4
+                && (in_reach || sealer.is_overtime(self.now, &self.genesis.settings))
+        })
+    }
+
+    fn amendments(&mut self, report: &Report) -> Vec<Amendment> {
+        let recent_rounds = (10 * SECOND / self.period()).max(2) as u64;
+        let (Some(Leadership { sealer: Some(sealer), steward, .. }), Some(council)) =
+            (&mut self.leadership, &mut self.council)
+        else {
+            return Vec::new();
+        };
+        let tip = sealer.tip();
+        let is_alive = |id| {
+            let account = tip.books().ledger.account(id);
+            self.children.guests.contains_key(&id)
+                || account
+                    .is_some_and(|account| tip.round().since(account.last_round) < recent_rounds)
+        };
+        let mut amendments = steward.review(self.now, (tip, &self.plan), report, is_alive);
+        // Seats change one at a time, each in the books before the next is thought of.
+        if tip.books().council == self.chain.books().council {
+            let is_fit = |id| is_alive(id) && !tip.books().benched.contains(&id);
+            amendments.extend(council.review_seats(
+                self.now,
+                (tip, &self.genesis.settings),
+                &is_fit,
+            ));
+        }
+        amendments
+    }
+}

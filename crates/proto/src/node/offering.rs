@@ -1,0 +1,284 @@
+//! This station as an origin: when it cuts an update, when it offers, and what its trainer sees.
+
+use super::Node;
+use crate::effects::Effects;
+use crate::ids::{micros, seconds};
+use crate::relay::Source;
+use crate::schedule::Recent;
+use crate::{
+    Chain, Cut, Entry, FragmentId, Layout, MS, Micros, Output, Relaying, Round, SECOND, Schedule,
+    Ticket, Vector, View,
+};
+
+/// A station leaves its parent when this many offers in a row have missed their rounds, and the
+/// stations nearer the centre have had time to deal with it first.
+const MISSES: u32 = 4;
+const MISSING_PER_HOP: Micros = 300 * MS;
+
+/// Keeps a restarted station from offering until every offer that it has forgotten has been decided.
+///
+/// None of those was beyond the leader's horizon at the time of the start. A neighbour's own horizon
+/// will not do, as the neighbour may be behind, so the leader's is passed along with its age.
+pub(super) struct Fence {
+    started_at: Micros,
+    first_start: bool,
+    /// The leader's horizon, and a time at or after which it was so.
+    word: Option<(Round, Micros)>,
+    /// The first such horizon from after our start.
+    round: Option<Round>,
+}
+
+impl Fence {
+    pub fn new(now: Micros, first_start: bool) -> Fence {
+        Fence { started_at: now, first_start, word: None, round: None }
+    }
+
+    pub fn hear(&mut self, horizon: Round, as_of: Micros) {
+        if self.word.is_none_or(|(_, known)| as_of > known) {
+            self.word = Some((horizon, as_of));
+        }
+        if as_of >= self.started_at {
+            // Any such horizon is safe, and the least is not at the mercy of one parent's word.
+            self.round = Some(self.round.map_or(horizon, |round| round.min(horizon)));
+        }
+    }
+
+    pub fn word(&self) -> Option<(Round, Micros)> {
+        self.word
+    }
+
+    /// Whether `chain` has come as far as the leader had when we started.
+    fn has_caught_up(&self, chain: &Chain) -> bool {
+        self.round.is_some_and(|round| chain.horizon() >= round)
+    }
+
+    pub fn is_passed(&self, chain: &Chain) -> bool {
+        self.first_start || self.round.is_some_and(|round| chain.round() >= round)
+    }
+}
+
+/// Fires once for each round, at some time before it closes, however the schedule shifts.
+struct Alarm {
+    rang_at: Micros,
+}
+
+impl Alarm {
+    /// Gives the round and the time that it was set for, if that has come.
+    fn ring(
+        &mut self,
+        now: Micros,
+        schedule: Schedule,
+        lead: Micros,
+        effects: &mut Effects,
+    ) -> Option<(Round, Micros)> {
+        let half = schedule.period / 2;
+        let round = schedule.first_open((self.rang_at + half).max(now - half) + lead);
+        let at = schedule.close(round) - lead;
+        effects.is_due(now, at).then(|| {
+            self.rang_at = at;
+            effects.is_due(now, at + schedule.period);
+            (round, at)
+        })
+    }
+}
+
+/// The rhythm of an origin's work.
+pub(super) struct Cadence {
+    cut: Alarm,
+    close: Alarm,
+    closed_at: Micros,
+    /// When each fragment's last update was cut.
+    updated_at: Vec<Option<Micros>>,
+    /// The latest update's write, and when its cut was due.
+    logging: Option<(Ticket, Micros)>,
+    logging_times: Recent,
+    /// From a round's close here to its seal's arrival.
+    loops: Recent,
+    /// The offers in a row that have missed their rounds, and when the first did.
+    misses: Option<(u32, Micros)>,
+}
+
+impl Cadence {
+    pub fn new(now: Micros, layout: &Layout) -> Cadence {
+        Cadence {
+            cut: Alarm { rang_at: now },
+            close: Alarm { rang_at: now },
+            closed_at: now,
+            updated_at: vec![None; layout.fragments as usize],
+            logging: None,
+            logging_times: Recent::default(),
+            loops: Recent::default(),
+            misses: None,
+        }
+    }
+
+    pub fn handle_synced(&mut self, now: Micros, ticket: Ticket) {
+        if let Some((_, due_at)) = self.logging.take_if(|(logging, _)| *logging == ticket) {
+            self.logging_times.push(now - due_at);
+        }
+    }
+
+    /// How long before a round closes its update is cut, so that it is just durable by then.
+    fn lead(&self) -> Micros {
+        self.logging_times.allowance().unwrap_or(10 * MS).min(10 * SECOND) + 2 * MS
+    }
+
+    /// From a cut to its seal's arrival, or zero if that is not known yet.
+    pub fn loop_s(&self) -> f32 {
+        self.loops.quantile(0.25).map_or(0.0, |span| seconds(span.max(0) + self.lead()))
+    }
+
+    pub fn just_closed(&self, now: Micros) -> bool {
+        self.closed_at == now
+    }
+
+    pub fn forget_misses(&mut self) {
+        self.misses = None;
+    }
+}
+
+impl Node {
+    /// The trainer's answer to [`Output::Cut`]. `base` is the oldest [`View::base`] of the work in it.
+    ///
+    /// # Panics
+    /// If `values` is not as long as the fragment.
+    pub fn handle_update(&mut self, now: Micros, cut: Cut, base: Round, values: Vec<i32>) {
+        self.stir(now);
+        assert_eq!(
+            values.len(),
+            self.chain.layout().len(cut.fragment),
+            "an update of the wrong length"
+        );
+        let ticket = self.outbox.log(&cut, base, &Vector(values), &mut self.effects);
+        let due_at = self.cadence.cut.rang_at;
+        self.cadence.updated_at[cut.fragment.index()] = Some(due_at);
+        self.cadence.logging.get_or_insert((ticket, due_at));
+    }
+
+    /// What the trainer needs for its next step on a fragment. There is none until the station has
+    /// caught up after its start, or while the fragment is behind.
+    pub fn view(&self, now: Micros, id: FragmentId) -> Option<View> {
+        let fragment = self
+            .replica
+            .current(&self.chain, id)
+            .filter(|_| self.fence.has_caught_up(&self.chain))?;
+        let (layout, stations) = (self.chain.layout(), self.chain.roster().size());
+        let next = layout.next_round(id, self.chain.round());
+        let ours = self.relay.iter().filter(|(round, _)| layout.fragment_of(*round) == id);
+        let heard = ours.filter_map(|(round, open)| {
+            let unit = self.chain.terms(round)?.scale.grid / stations as f32;
+            Some((layout.age(next, round) + 1, open.total()?.clone(), unit))
+        });
+        // However long we have been cut off, the model has only been seen to move as far as the horizon.
+        let reachable =
+            self.schedule().map_or(next, |schedule| schedule.first_open(now + self.cadence.lead()));
+        let reachable = reachable.min(self.chain.horizon()).max(next);
+        let landing = layout.next_round(id, Round(reachable.0 - 1));
+        Some(View {
+            base: self.chain.round(),
+            params: fragment.params.clone(),
+            step: self.chain.books().marks[id.index()].step,
+            heard: heard.collect(),
+            lead_sweeps: (layout.age(next, landing) + 1) as f32,
+            sweep_s: seconds(self.period()) * layout.fragments as f32,
+            sealed_sweeps: u64::from(layout.age(Round(0), next + u64::from(layout.fragments - 1)))
+                - 1,
+            stations,
+            norm_bound: self.genesis.settings.norm_bound,
+        })
+    }
+
+    pub(super) fn advance_offers(&mut self) {
+        let Some(schedule) = self.schedule() else { return };
+        let lead = self.cadence.lead();
+        if let Some((round, at)) =
+            self.cadence.cut.ring(self.now, schedule, lead, &mut self.effects)
+        {
+            let cut = self.cut(round, at, schedule.period);
+            self.effects.outputs.extend(cut.map(Output::Cut));
+        }
+        if let Some((round, _)) = self.cadence.close.ring(self.now, schedule, 0, &mut self.effects)
+        {
+            self.cadence.closed_at = self.now;
+            self.offer(round);
+        } else if self.genesis.settings.relaying == Relaying::Prompt {
+            self.offer(schedule.first_open(self.now));
+        }
+    }
+
+    fn cut(&self, round: Round, at: Micros, period: Micros) -> Option<Cut> {
+        if !self.fence.is_passed(&self.chain) || !self.outbox.has_room() {
+            return None;
+        }
+        let terms = self.chain.terms(round).or(self.chain.latest_terms())?;
+        let fragment = self.chain.layout().fragment_of(round);
+        let sweep = period * Micros::from(self.chain.layout().fragments);
+
+        // Every station counts equally, so an update weighs as much as the time that it stands for.
+        let step = micros(self.sample.step_s.clamp(0.0, 86_400.0));
+        let covered =
+            self.cadence.updated_at[fragment.index()].map_or(step.max(sweep), |last| at - last);
+        let mut mass = covered.min(2 * step + 2 * sweep) as f32 / sweep as f32;
+
+        // While no seals come, the gradients are all of one place, and soon say nothing new. They weigh
+        // less and less, and are cut less and less often, so that any backlog is light and short.
+        let (silence, grace) =
+            (self.now - self.applied_at, 3 * period + micros(self.cadence.loop_s()));
+        if silence > grace {
+            mass *= (grace as f32 / silence as f32).powi(2);
+            if covered < (silence - grace) / 16 {
+                return None;
+            }
+        }
+        let mut scale = terms.scale;
+        if self.genesis.settings.norm_bound.is_infinite() {
+            scale.clip = f32::INFINITY;
+        }
+        // The other half of the cap is for a backlog, and for terms that tighten before the offer.
+        let cap =
+            (terms.cap_steps(self.chain.roster().size()) * f64::from(scale.grid) / 2.0) as f32;
+        Some(Cut { fragment, mass, scale, cap })
+    }
+
+    fn offer(&mut self, round: Round) {
+        let has_taker = match self.uplink.parent().map(|parent| parent.station) {
+            Some(parent) => {
+                self.chain.roster().is_trusted(self.me) || self.chain.sponsors(parent, self.me)
+            }
+            None => self.sealer().is_some_and(|sealer| round > sealer.tip().round()),
+        };
+        let offered = self.relay.get(round).is_some_and(|open| open.holds_origin(self.me));
+        if has_taker
+            && !offered
+            && self.fence.is_passed(&self.chain)
+            && let Some(sum) = self.outbox.offer(round, &self.chain, &mut self.effects)
+        {
+            self.relay.add(round, Source::Own, sum, &self.chain.books().ledger);
+        }
+    }
+
+    /// Learns the fate of our offers from the seal that has just been applied.
+    pub(super) fn settle_offers(&mut self, manifest: &[Entry]) {
+        if let Some(schedule) = self.schedule().filter(|_| self.fence.has_caught_up(&self.chain)) {
+            self.cadence.loops.push(self.now - schedule.close(self.chain.round()));
+        }
+        let outcome = self.outbox.settle(&self.chain, manifest, &mut self.effects);
+        if outcome.sealed {
+            self.cadence.misses = None;
+        } else if outcome.missed {
+            let (count, since) = self.cadence.misses.unwrap_or((0, self.now));
+            self.cadence.misses = Some((count + 1, since));
+            let patience = MISSING_PER_HOP * self.path().0.len() as Micros
+                + micros(2.0 * self.cadence.loop_s());
+            if let Some(parent) =
+                self.uplink.parent().filter(|_| count >= MISSES && self.now - since > patience)
+            {
+                self.uplink.shun(
+                    self.now,
+                    parent.station,
+                    Some("offers kept missing their rounds"),
+                );
+            }
+        }
+    }
+}

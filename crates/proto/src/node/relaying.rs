@@ -1,0 +1,215 @@
+//! Parcels: checking those that arrive, and deciding when to send.
+
+use std::sync::Arc;
+
+use super::Node;
+use crate::children::SharedCoding;
+use crate::layout::NOMINAL_BITS;
+use crate::outbox::MAX_OFFERED;
+use crate::relay::{Source, Sum};
+use crate::sealer::MAX_WINDOW;
+use crate::{
+    EdgeId, Entry, Event, FragmentId, Link, Message, Micros, Packed, Parcel, Rejection, Relaying,
+    Round, StationId, Terms, Verdict,
+};
+
+/// The most parcels that cross an edge in one direction for one round.
+const MAX_PARCELS: u32 = 16;
+/// Paced relaying sends inward once, and then this many more for stragglers.
+const LATE_PARCELS: usize = 3;
+/// Paced relaying sends outward no less than a usual round's updates, halved this many times.
+const MAX_HALVINGS: u32 = 3;
+
+fn parcel(edge: EdgeId, sent_at: Micros, round: Round, sum: Sum, packed: Packed) -> Message {
+    let Sum { manifest, checksum, .. } = sum;
+    Message::Parcel(Parcel { edge, sent_at, round, manifest, checksum, sum: packed })
+}
+
+impl Node {
+    pub(super) fn on_inward_parcel(
+        &mut self,
+        peer: StationId,
+        parcel: Parcel,
+    ) -> Result<(), Rejection> {
+        let (edge, round) = (parcel.edge, parcel.round);
+        if self.children.on_edge(peer, edge).is_none() {
+            return Ok(());
+        }
+        self.children
+            .guests
+            .entry(peer)
+            .and_modify(|guest| guest.note_parcel(self.now, parcel.sent_at));
+        let held = self.hold_inward(peer, parcel);
+        if let Some(child) = self.children.on_edge(peer, edge).filter(|_| held != Ok(true)) {
+            child.untallied_through = child.untallied_through.max(round);
+        }
+        held.map(|_| ())
+    }
+
+    fn hold_inward(&mut self, peer: StationId, parcel: Parcel) -> Result<bool, Rejection> {
+        if !self.chain.roster().is_trusted(peer) {
+            if parcel.manifest.len() > MAX_OFFERED
+                || parcel.manifest.iter().any(|e| e.id.origin != peer)
+            {
+                return Err(Rejection::Forbidden("a leaf that speaks for another origin"));
+            }
+            // After a restart we have forgotten which of its updates we took, as it has its offers.
+            if !self.chain.sponsors(self.me, peer) || !self.fence.is_passed(&self.chain) {
+                return Ok(false);
+            }
+        }
+        let proposed = self.sealer().is_some_and(|sealer| parcel.round <= sealer.tip().round());
+        let Some(terms) = self.chain.terms(parcel.round).filter(|_| !proposed) else {
+            return Ok(false);
+        };
+        let sum = self.unpack(&parcel)?;
+        self.check(&sum, &terms)?;
+        Ok(self.hold(peer, parcel.round, Source::Child(peer), sum))
+    }
+
+    pub(super) fn on_outward_parcel(
+        &mut self,
+        peer: StationId,
+        parcel: Parcel,
+    ) -> Result<(), Rejection> {
+        let round = parcel.round;
+        let in_range = (1..=2 * MAX_WINDOW).contains(&round.since(self.chain.round()));
+        if !self.is_parent(peer, parcel.edge) || !in_range {
+            return Ok(());
+        }
+        let sum = self.unpack(&parcel)?;
+        self.relay.tally_from_parent(round, &sum.vector);
+        if let Some(terms) = self.chain.terms(round) {
+            self.check(&sum, &terms)?;
+            self.hold(peer, round, Source::Parent, sum);
+        }
+        Ok(())
+    }
+
+    fn unpack(&self, parcel: &Parcel) -> Result<Sum, Rejection> {
+        let layout = self.chain.layout();
+        let vector = parcel.sum.unpack(layout.len(layout.fragment_of(parcel.round)))?;
+        Ok(Sum {
+            manifest: parcel.manifest.clone(),
+            vector: Arc::new(vector),
+            checksum: parcel.checksum,
+        })
+    }
+
+    /// A parcel from m origins is held to m caps, so an honest sum always passes. Refusals earn nothing.
+    fn check(&self, sum: &Sum, terms: &Terms) -> Result<(), Rejection> {
+        let (manifest, roster) = (&sum.manifest, self.chain.roster());
+        let is_known = |last: &Entry| last.id.origin.index() < roster.0.len();
+        if !manifest.is_sorted_by(|a, b| a.id < b.id) || !manifest.last().is_some_and(is_known) {
+            return Err(Rejection::Malformed(
+                "a manifest that is empty, unsorted or names a stranger",
+            ));
+        }
+        let follows_rule = |entry: &Entry| match entry.verdict {
+            Verdict::Full => true,
+            Verdict::DownWeighted { age } | Verdict::Refused { age } => {
+                terms.verdict(age) == entry.verdict
+            }
+        };
+        if !manifest.iter().all(follows_rule) {
+            return Err(Rejection::Malformed("a verdict against the staleness rule"));
+        }
+        let weighs =
+            |offer: &&[Entry]| offer.iter().any(|e| !matches!(e.verdict, Verdict::Refused { .. }));
+        let origins = manifest.chunk_by(|a, b| a.id.origin == b.id.origin).filter(weighs).count();
+        let (norm, limit) = (sum.vector.norm(), origins as f64 * terms.cap_steps(roster.size()));
+        if norm > limit * (1.0 + 1e-9) {
+            let grid = f64::from(terms.scale.grid);
+            return Err(Rejection::TooLarge { norm: norm * grid, limit: limit * grid });
+        }
+        if sum.vector.checksum() != sum.checksum {
+            return Err(Rejection::Mismatch("the origins' checksums"));
+        }
+        Ok(())
+    }
+
+    fn hold(&mut self, from: StationId, round: Round, source: Source, sum: Sum) -> bool {
+        let manifest = sum.manifest.clone();
+        let held = self.relay.add(round, source, sum, &self.chain.books().ledger);
+        if held {
+            self.effects.event(Event::Heard { from, round, manifest });
+        }
+        held
+    }
+
+    pub(super) fn advance_relay(&mut self) {
+        self.send_inward();
+        self.send_outward();
+    }
+
+    fn send_inward(&mut self) {
+        let (Some(parent), Some(schedule)) = (self.uplink.parent(), self.schedule) else { return };
+        let (link, relaying) = (Link::Out(parent.station), self.genesis.settings.relaying);
+        for (round, open) in self.relay.iter_mut().filter(|(_, open)| open.has_inward()) {
+            let (close, sent) = (schedule.close(round), open.inward_parcels());
+            let closed = self.effects.is_due(self.now, close);
+            let backlog = self.effects.backlog(link);
+            let send = match relaying {
+                Relaying::Paced => closed && sent <= LATE_PARCELS,
+                Relaying::Once => closed && sent == 0,
+                Relaying::Prompt if closed => sent < MAX_PARCELS as usize,
+                Relaying::Prompt => backlog == 0 && sent + LATE_PARCELS < MAX_PARCELS as usize,
+            };
+            // A busy link merges what waits.
+            if let Some(sum) = (send && backlog < 3).then(|| open.take_inward()).flatten() {
+                // Our own lateness is part of the edge's delay, unless it comes of a pause or a repair.
+                let on_time = sent == 0 && (0..schedule.period).contains(&(self.now - close));
+                let sent_at =
+                    if on_time && self.cadence.just_closed(self.now) { close } else { self.now };
+                let packed = sum.vector.pack();
+                self.effects.send(link, parcel(parent.edge, sent_at, round, sum, packed));
+            }
+        }
+    }
+
+    fn send_outward(&mut self) {
+        let (relaying, children) = (self.genesis.settings.relaying, self.children.iter().count());
+        let Some(schedule) = self.schedule().filter(|_| children > 0 && relaying != Relaying::Once)
+        else {
+            return;
+        };
+        let last_closed = match self.sealer() {
+            Some(sealer) => sealer.tip().round(),
+            None => Round(schedule.first_open(self.now + 1).0 - 1),
+        };
+        let roster = self.chain.roster();
+        let share_mbit = roster.link_mbit(self.me) / children as f32;
+        let parcel_bits = self.chain.layout().len(FragmentId(0)) as f32 * NOMINAL_BITS
+            + 64.0 * self.usual_entries as f32;
+        for (round, open) in self.relay.iter_mut() {
+            if relaying == Relaying::Paced && round > last_closed {
+                break;
+            }
+            let mut coding = SharedCoding::default();
+            for (id, child) in self.children.iter() {
+                if !child.takes_parcels(round, &self.chain)
+                    || self.effects.backlog(Link::In(id)) > 1
+                {
+                    continue;
+                }
+                // The vectors that fit in half of the edge's time, less one for the remainder.
+                let fitting =
+                    schedule.period as f32 * roster.link_mbit(id).min(share_mbit) / parcel_bits;
+                let room = ((fitting / 2.0) as u32).saturating_sub(1).min(MAX_PARCELS);
+                // Each paced parcel at least doubles what the child knows of the round.
+                let least = self.usual_entries >> room.min(MAX_HALVINGS);
+                let worthwhile = |waiting, sent: usize, parcels| match relaying {
+                    Relaying::Paced => {
+                        parcels < room.min(MAX_HALVINGS + 1) && waiting >= sent.max(least)
+                    }
+                    _ => parcels < room,
+                };
+                if let Some(sum) = open.take_outward(id, worthwhile) {
+                    let packed = coding.pack(&sum.vector);
+                    self.effects
+                        .send(Link::In(id), parcel(child.edge, self.now, round, sum, packed));
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,161 @@
+//! Keeping a place in the tree: pings, pulses, reports and changes of parent.
+
+use relaywood_optim::{Sample, Survey};
+
+use super::Node;
+use crate::children::Child;
+use crate::message::MAX_DEPTH;
+use crate::uplink::Situation;
+use crate::{
+    EdgeId, Event, Link, Message, Micros, Ping, Plan, Pulse, Rejection, Report, Round, StationId,
+};
+
+impl Node {
+    pub(super) fn is_parent(&self, peer: StationId, edge: EdgeId) -> bool {
+        self.uplink.parent().is_some_and(|parent| parent.station == peer && parent.edge == edge)
+    }
+
+    fn is_serving(&self) -> bool {
+        self.chain.roster().may_relay(self.me) && self.replica.is_whole(&self.chain)
+    }
+
+    /// Our ancestors and then ourselves, and whether the first of them leads.
+    pub(super) fn path(&self) -> (Vec<StationId>, bool) {
+        let parent = self.uplink.parent().map(|parent| parent.station);
+        let heard = parent.filter(|parent| !self.links.is_silent(self.now, *parent));
+        match heard.and_then(|parent| self.links.answer(parent)).map(|answer| &answer.pulse) {
+            Some(pulse) if pulse.path.len() < MAX_DEPTH => {
+                ([&pulse.path[..], &[self.me]].concat(), pulse.rooted)
+            }
+            _ => (vec![self.me], self.leadership.is_some()),
+        }
+    }
+
+    /// What this branch tells the leader.
+    pub(super) fn report(&self) -> Report {
+        let mut report = Report {
+            reach: 1,
+            survey: Survey::of(Sample { loop_s: self.cadence.loop_s(), ..self.sample }),
+            deserted: self.uplink.deserted().map(|relay| (relay, self.me)).into_iter().collect(),
+            adopted: Vec::new(),
+        };
+        for (id, child) in self.children.present(self.now) {
+            report.merge(&child.report);
+            let sponsor = self.chain.books().sponsors.get(&id).map(|sponsor| sponsor.station);
+            if !self.chain.roster().is_trusted(id) && sponsor != Some(self.me) {
+                report.merge(&Report { adopted: vec![(id, self.me)], ..Report::default() });
+            }
+        }
+        report
+    }
+
+    pub(super) fn send_pulse(&mut self, peer: StationId, echo: Option<Micros>) {
+        let Some(guest) = self.children.guests.get(&peer) else { return };
+        let (path, rooted) = self.path();
+        let horizon =
+            self.sealer().map(|sealer| (sealer.tip().horizon(), self.now)).or(self.fence.word());
+        let pulse = Pulse {
+            echo,
+            edge: guest.child.as_ref().map(|child| child.edge),
+            round: self.chain.round(),
+            serving: self.is_serving(),
+            path,
+            rooted,
+            schedule: self.schedule().and_then(|ours| guest.schedule(ours)),
+            horizon: horizon.map(|(round, as_of)| (round, self.now - as_of)),
+        };
+        self.effects.send(Link::In(peer), Message::Pulse(pulse));
+    }
+
+    pub(super) fn on_ping(&mut self, peer: StationId, ping: Ping) -> Result<(), Rejection> {
+        let Some(guest) = self.children.guests.get_mut(&peer) else { return Ok(()) };
+        guest.note_ping(self.now, ping.sent_at);
+        match (ping.tie, &mut guest.child) {
+            (Some((edge, report)), Some(child)) if child.edge == edge => {
+                child.report = if self.chain.roster().is_trusted(peer) {
+                    report
+                } else if report.survey.stations() <= 1 {
+                    Report { reach: 1, survey: report.survey, ..Report::default() }
+                } else {
+                    return Err(Rejection::Forbidden("a leaf that reports for others"));
+                };
+            }
+            _ => guest.child = None,
+        }
+        self.send_pulse(peer, Some(ping.sent_at));
+        Ok(())
+    }
+
+    pub(super) fn on_attach(
+        &mut self,
+        peer: StationId,
+        edge: EdgeId,
+        round: Round,
+    ) -> Result<(), Rejection> {
+        let child = self.is_serving().then(|| Child::new(edge, round));
+        self.children.guests.entry(peer).and_modify(|guest| guest.child = child);
+        self.relay.forget_child(peer);
+        Ok(())
+    }
+
+    pub(super) fn on_pulse(&mut self, peer: StationId, pulse: Pulse) -> Result<(), Rejection> {
+        if self.uplink.parent().is_some_and(|parent| parent.station == peer) {
+            self.schedule = pulse.schedule.or(self.schedule);
+            if let (Some(asked_at), Some((horizon, age))) = (pulse.echo, pulse.horizon) {
+                self.fence.hear(horizon, asked_at.min(self.now) - age);
+            }
+        }
+        self.links.handle_pulse(self.now, peer, pulse, self.chain.round());
+        Ok(())
+    }
+
+    pub(super) fn change_parent(&mut self, to: Option<StationId>, reason: &'static str) {
+        if let Some(old) = self.uplink.parent() {
+            self.links.ping_soon(old.station);
+        }
+        let pulse = to.and_then(|parent| self.links.answer(parent)).map(|answer| &answer.pulse);
+        self.schedule = pulse.and_then(|pulse| pulse.schedule).or(self.schedule);
+        self.relay.forget_parent(pulse.is_some_and(|pulse| pulse.rooted && pulse.path.len() == 1));
+        if let Some(parent) = self.uplink.attach(self.now, to) {
+            let attach = Message::Attach { edge: parent.edge, round: self.chain.round() };
+            self.effects.send(Link::Out(parent.station), attach);
+            self.links.ping_soon(parent.station);
+        }
+        self.asked.clear();
+        self.cadence.forget_misses();
+        self.effects.event(Event::Parent { parent: to, reason });
+        self.stirred = true;
+    }
+
+    /// Works out the plan again, after a change in the books.
+    pub(super) fn replan(&mut self) {
+        let books = self.chain.books();
+        self.plan =
+            Plan::new(&self.genesis.settings, &books.roster, &books.council, &books.benched);
+        self.uplink.set_choices(self.plan.choices(&books.roster, self.me));
+    }
+
+    pub(super) fn advance_tree(&mut self) {
+        let whole = self.replica.is_whole(&self.chain);
+        if !whole {
+            self.children.release_all();
+        }
+        if self.leadership.is_none() {
+            let situation = Situation {
+                chain: &self.chain,
+                progress_at: self.progress_at,
+                period: self.period(),
+                whole,
+            };
+            if let Some(change) =
+                self.uplink.review(self.now, &situation, &mut self.links, &mut self.effects)
+            {
+                self.change_parent(change.to, change.reason);
+            }
+        }
+        let parent = self.uplink.parent();
+        let due = parent.filter(|parent| self.links.ping_is_due(self.now, parent.station));
+        let tie = due.map(|parent| (parent.station, (parent.edge, self.report())));
+        self.links.advance(self.now, &mut self.effects, tie);
+    }
+}

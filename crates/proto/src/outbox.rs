@@ -1,0 +1,214 @@
+//! This station's own updates, from their cut until their verdict.
+//!
+//! An update is accepted once it is in the log. It is offered to one round at a time, and again only
+//! when that round has been sealed without it. It leaves only when the ledger names it.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::effects::Effects;
+use crate::relay::Sum;
+use crate::{
+    Chain, Cut, Entry, Event, File, Incarnation, Round, StationId, Ticket, Update, UpdateId,
+    Vector, Verdict, encode,
+};
+
+/// With this many updates waiting, or this many bytes of them, the station stops accepting.
+const MAX_WAITING: usize = 4096;
+const MAX_BYTES: usize = 256 << 20;
+const MAX_UNSYNCED: usize = 8;
+/// A backlog drains this many updates a round, and this many refusals, which carry no vector.
+const MAX_WEIGHTED: usize = 16;
+pub(crate) const MAX_OFFERED: usize = 64;
+/// The log is rewritten once it holds this much that is settled, and more of that than of the rest.
+const SLACK_BYTES: usize = 2 << 20;
+
+#[derive(Serialize, Deserialize)]
+enum Record {
+    /// Alone in the log, this says that the station has never run, and so has forgotten no offers.
+    Unused,
+    Started,
+    Update(Update),
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum State {
+    Unsynced(Ticket),
+    Ready,
+    Offered(Round, Verdict),
+}
+
+pub(crate) struct Outbox {
+    next_id: UpdateId,
+    waiting: VecDeque<(Update, State)>,
+    waiting_bytes: usize,
+    settled_bytes: usize,
+}
+
+/// What a seal did with this station's offers.
+#[derive(Default)]
+pub(crate) struct Outcome {
+    pub sealed: bool,
+    pub missed: bool,
+}
+
+/// The log of a station that has never run.
+pub(crate) fn unused_log() -> Vec<Bytes> {
+    vec![encode(&Record::Unused).into()]
+}
+
+fn size(update: &Update) -> usize {
+    64 + update.values.0.len()
+}
+
+impl Outbox {
+    /// Reads the log. Also returns whether this is the station's very first start.
+    pub fn open(
+        origin: StationId,
+        incarnation: Incarnation,
+        records: &[Bytes],
+        effects: &mut Effects,
+    ) -> Result<(Outbox, bool), postcard::Error> {
+        let next_id = UpdateId { origin, incarnation, sequence: 0 };
+        let mut outbox =
+            Outbox { next_id, waiting: VecDeque::new(), waiting_bytes: 0, settled_bytes: 0 };
+        for record in records {
+            if let Record::Update(update) = postcard::from_bytes(record)? {
+                effects.event(Event::Recovered(update.clone()));
+                outbox.waiting_bytes += size(&update);
+                outbox.waiting.push_back((update, State::Ready));
+            }
+        }
+        let first_start = records == unused_log();
+        if first_start {
+            effects.append(File::Outbox, vec![encode(&Record::Started).into()]);
+        }
+        Ok((outbox, first_start))
+    }
+
+    pub fn incarnation(&self) -> Incarnation {
+        self.next_id.incarnation
+    }
+
+    pub fn len(&self) -> usize {
+        self.waiting.len()
+    }
+
+    pub fn has_room(&self) -> bool {
+        let unsynced = |(_, state): &&(Update, State)| matches!(state, State::Unsynced(_));
+        self.waiting.len() < MAX_WAITING
+            && self.waiting_bytes < MAX_BYTES
+            && self.waiting.iter().rev().take_while(unsynced).count() < MAX_UNSYNCED
+            && self.next_id.sequence < u32::MAX
+    }
+
+    /// Logs a new update.
+    pub fn log(
+        &mut self,
+        cut: &Cut,
+        base: Round,
+        values: &Vector,
+        effects: &mut Effects,
+    ) -> Ticket {
+        let update = Update {
+            id: self.next_id,
+            fragment: cut.fragment,
+            base,
+            grid: cut.scale.grid,
+            checksum: values.checksum(),
+            values: values.pack(),
+        };
+        self.next_id.sequence += 1;
+        let ticket =
+            effects.append(File::Outbox, vec![encode(&Record::Update(update.clone())).into()]);
+        self.waiting_bytes += size(&update);
+        self.waiting.push_back((update, State::Unsynced(ticket)));
+        ticket
+    }
+
+    pub fn handle_synced(&mut self, ticket: Ticket, effects: &mut Effects) {
+        let mut newest = self.waiting.iter_mut().rev().take(MAX_UNSYNCED);
+        if let Some((update, state)) = newest.find(|(_, state)| *state == State::Unsynced(ticket)) {
+            *state = State::Ready;
+            effects.event(Event::Accepted(update.clone()));
+        }
+    }
+
+    /// Offers the oldest updates that are ready and that fit under the cap together.
+    pub fn offer(&mut self, round: Round, chain: &Chain, effects: &mut Effects) -> Option<Sum> {
+        let (terms, layout) = (chain.terms(round)?, chain.layout());
+        let fragment = layout.fragment_of(round);
+        let is_ready = |(update, state): &&mut (Update, State)| {
+            *state == State::Ready && update.fragment == fragment
+        };
+        let mut ready = self.waiting.iter_mut().filter(is_ready).peekable();
+        ready.peek()?;
+
+        let cap = terms.cap_steps(chain.roster().size());
+        let mut total = Vector::zeros(layout.len(fragment));
+        let (mut manifest, mut tried) = (Vec::new(), 0);
+        for (update, state) in ready.take(MAX_OFFERED) {
+            let verdict = terms.verdict(layout.age(update.base, round));
+            if !matches!(verdict, Verdict::Refused { .. }) {
+                tried += 1;
+                let values = (tried <= MAX_WEIGHTED).then(|| update.values.unpack(total.0.len()));
+                let Some(Ok(values)) = values else { continue };
+                let mut with = terms.contribution(update, values, verdict);
+                with.add(&total);
+                if with.norm() > cap {
+                    continue;
+                }
+                total = with;
+            }
+            *state = State::Offered(round, verdict);
+            manifest.push(Entry { id: update.id, verdict });
+        }
+        manifest.first()?;
+        manifest.sort();
+        let sum =
+            Sum { manifest: manifest.into(), checksum: total.checksum(), vector: Arc::new(total) };
+        effects.event(Event::Offered {
+            round,
+            manifest: sum.manifest.clone(),
+            checksum: sum.checksum,
+        });
+        Some(sum)
+    }
+
+    /// Lets go of what the ledger names, and readies what has missed its round. `manifest` is that of
+    /// the chain's newest seal, or empty if the chain came here by a jump.
+    pub fn settle(&mut self, chain: &Chain, manifest: &[Entry], effects: &mut Effects) -> Outcome {
+        let mut outcome = Outcome::default();
+        self.waiting.retain_mut(|(update, state)| {
+            let id = update.id;
+            let offer = match *state {
+                State::Offered(round, verdict) if round <= chain.round() => Some((round, verdict)),
+                _ => None,
+            };
+            if !chain.books().ledger.contains(id) {
+                if offer.is_some() {
+                    outcome.missed = true;
+                    *state = State::Ready;
+                }
+                return true;
+            }
+            let listed = manifest.binary_search_by_key(&id, |entry| entry.id).ok();
+            let listed = listed.map(|place| (chain.round(), manifest[place].verdict));
+            effects.event(Event::Settled { id, outcome: listed.or(offer) });
+            outcome.sealed = true;
+            self.waiting_bytes -= size(update);
+            self.settled_bytes += size(update);
+            false
+        });
+        if self.settled_bytes > SLACK_BYTES.max(self.waiting_bytes) {
+            self.settled_bytes = 0;
+            let record =
+                |(update, _): &(Update, State)| encode(&Record::Update(update.clone())).into();
+            effects.replace(File::Outbox, self.waiting.iter().map(record).collect());
+        }
+        outcome
+    }
+}

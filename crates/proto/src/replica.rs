@@ -1,0 +1,182 @@
+//! A station's copy of the model, and the recent seals with which it helps others catch up.
+//!
+//! Each fragment moves on its own. It is *current* when it matches its mark in the books, and it can be
+//! behind them (after a jump to newer books) or ahead (after a restart from an older checkpoint).
+
+use std::cell::OnceCell;
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use relaywood_optim::Params;
+
+use crate::{Chain, Digest, FragmentId, Layout, Packed, Rejection, Round, Seal, Vector};
+
+/// The least memory given to recent seals. A large model gets a byte for each parameter.
+const RECENT_BYTES: usize = 4 << 20;
+/// Rounding in the leader's arithmetic may not make an honest round look too large.
+const TOLERANCE: f64 = 1.0 + 1e-4;
+
+/// One fragment's state after one of its rounds.
+#[derive(Clone)]
+pub(crate) struct Fragment {
+    pub round: Round,
+    pub digest: Digest,
+    pub params: Arc<Params>,
+}
+
+impl Fragment {
+    pub fn new(round: Round, params: Params) -> Fragment {
+        Fragment { round, digest: Digest::of_params(&params), params: Arc::new(params) }
+    }
+
+    pub fn from_tensors(round: Round, tensors: &[Bytes], len: usize) -> Option<Fragment> {
+        let floats =
+            |bytes: &Bytes| (bytes.len() == 4 * len).then(|| bytemuck::pod_collect_to_vec(bytes));
+        let params = Params::from_tensors(tensors.iter().map(floats).collect::<Option<_>>()?)?;
+        Some(Fragment::new(round, params))
+    }
+
+    pub fn tensors(&self) -> Vec<Bytes> {
+        let bytes = |tensor: &[f32]| Bytes::copy_from_slice(bytemuck::cast_slice(tensor));
+        self.params.tensors().into_iter().map(bytes).collect()
+    }
+
+    /// The state after `seal`'s step, whatever the seal's digests say.
+    pub fn stepped(&self, seal: &Seal, sum: &Vector) -> Fragment {
+        match &seal.step {
+            Some(step) => Fragment::new(seal.round, self.params.stepped(step, &sum.0, seal.unit())),
+            None => Fragment { round: seal.round, ..self.clone() },
+        }
+    }
+
+    /// The L2 distance between two states' weights.
+    pub fn distance(&self, other: &Fragment) -> f32 {
+        let chunks = self.params.weights().chunks(8).zip(other.params.weights().chunks(8));
+        let mut lanes = [0.0f32; 8];
+        for (ours, theirs) in chunks {
+            for ((lane, a), b) in lanes.iter_mut().zip(ours).zip(theirs) {
+                *lane += (a - b) * (a - b);
+            }
+        }
+        lanes.iter().sum::<f32>().sqrt()
+    }
+}
+
+/// A seal with its whole sum, which is coded only if somebody asks for it.
+pub(crate) struct Sealed {
+    pub seal: Arc<Seal>,
+    plain: Option<Arc<Vector>>,
+    packed: OnceCell<Packed>,
+    bytes: usize,
+}
+
+impl Sealed {
+    pub fn new(seal: Arc<Seal>, sum: &Arc<Vector>, packed: Option<Packed>) -> Sealed {
+        let packed = packed.or_else(|| (sum.0.len() > 1 << 14).then(|| sum.pack()));
+        let sum_bytes = packed.as_ref().map_or(5 * sum.0.len(), |packed| packed.0.len());
+        Sealed {
+            bytes: 512 + seal.manifest.0.len() + sum_bytes,
+            seal,
+            plain: packed.is_none().then(|| sum.clone()),
+            packed: packed.map_or_else(OnceCell::new, OnceCell::from),
+        }
+    }
+
+    pub fn packed(&self) -> Packed {
+        let pack = || self.plain.as_ref().map(|sum| sum.pack()).unwrap_or_default();
+        self.packed.get_or_init(pack).clone()
+    }
+}
+
+pub(crate) struct Replica {
+    layout: Layout,
+    norm_bound: f32,
+    fragments: Vec<Option<Fragment>>,
+    /// Consecutive rounds.
+    recent: VecDeque<Sealed>,
+    recent_bytes: usize,
+}
+
+impl Replica {
+    pub fn new(layout: Layout, norm_bound: f32, fragments: Vec<Option<Fragment>>) -> Replica {
+        Replica { layout, norm_bound, fragments, recent: VecDeque::new(), recent_bytes: 0 }
+    }
+
+    pub fn get(&self, id: FragmentId) -> Option<&Fragment> {
+        self.fragments.get(id.index())?.as_ref()
+    }
+
+    pub fn set(&mut self, id: FragmentId, fragment: Option<Fragment>) {
+        self.fragments[id.index()] = fragment;
+    }
+
+    /// The fragment, if it is as the books say.
+    pub fn current(&self, chain: &Chain, id: FragmentId) -> Option<&Fragment> {
+        let mark = chain.books().marks.get(id.index())?;
+        self.get(id)
+            .filter(|fragment| fragment.round == mark.round && fragment.digest == mark.state)
+    }
+
+    pub fn is_whole(&self, chain: &Chain) -> bool {
+        self.layout.fragment_ids().all(|id| self.current(chain, id).is_some())
+    }
+
+    /// The fragments that following the seals will not make current, with the rounds they have reached.
+    pub fn behind(&self, chain: &Chain) -> impl Iterator<Item = (FragmentId, Option<Round>)> {
+        self.layout.fragment_ids().filter_map(move |id| {
+            let marked = chain.books().marks[id.index()].round;
+            let round = self.get(id).map(|fragment| fragment.round);
+            let in_hand = round > Some(marked) || self.current(chain, id).is_some();
+            (!in_hand).then_some((id, round.filter(|round| *round < marked)))
+        })
+    }
+
+    /// Whether `round` is the next one for its fragment.
+    pub fn awaits(&self, round: Round) -> bool {
+        let id = self.layout.fragment_of(round);
+        self.get(id).is_some_and(|fragment| self.layout.next_round(id, fragment.round) == round)
+    }
+
+    /// Takes the step of a round that is awaited, and returns how far the weights moved. If anything
+    /// fails to match the seal, or the step is over the norm bound, nothing changes.
+    pub fn step(&mut self, seal: &Seal, sum: &Vector) -> Result<f32, Rejection> {
+        if let Some(step) = &seal.step {
+            let norm = f64::from(step.reach()) * f64::from(seal.unit()) * sum.norm();
+            let limit = f64::from(self.norm_bound);
+            if !step.is_sane() || norm.is_nan() || norm.abs() > limit * TOLERANCE {
+                return Err(Rejection::TooLarge { norm, limit });
+            }
+        }
+        let id = self.layout.fragment_of(seal.round);
+        let before = self.get(id).ok_or(Rejection::Mismatch("any state held here"))?;
+        let after = before.stepped(seal, sum);
+        if after.digest != seal.state {
+            return Err(Rejection::Mismatch("the seal's digest of the state"));
+        }
+        let moved = after.distance(before);
+        self.set(id, Some(after));
+        Ok(moved)
+    }
+
+    /// Keeps a seal for stations that are behind.
+    pub fn remember(&mut self, sealed: Sealed) {
+        let follows =
+            self.recent.back().is_some_and(|last| last.seal.round + 1 == sealed.seal.round);
+        if !follows {
+            self.recent.clear();
+            self.recent_bytes = 0;
+        }
+        self.recent_bytes += sealed.bytes;
+        self.recent.push_back(sealed);
+        while self.recent.len() > 1 && self.recent_bytes > RECENT_BYTES.max(self.layout.parameters)
+        {
+            self.recent_bytes -= self.recent.pop_front().map_or(0, |oldest| oldest.bytes);
+        }
+    }
+
+    pub fn recall(&self, round: Round) -> Option<&Sealed> {
+        let place = round.0.checked_sub(self.recent.front()?.seal.round.0)?;
+        self.recent.get(usize::try_from(place).ok()?)
+    }
+}

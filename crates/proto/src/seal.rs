@@ -1,0 +1,76 @@
+//! A round's final word.
+
+use relaywood_optim::Step;
+use serde::{Deserialize, Serialize};
+
+use crate::{Digest, PackedManifest, Round, Signature, StationId, Terms};
+
+/// A change to how the run is organised. It is made by a seal, so every station makes it at the
+/// same round.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Amendment {
+    /// New terms, for the rounds to which nobody can have offered yet.
+    Terms(Terms),
+    /// The stations that hold a seat on the council, and so may sign seals.
+    Council(Vec<StationId>),
+    /// A relay that its children have left is planned as a leaf from now on.
+    Bench(StationId),
+    /// A benched station may be planned as a relay again.
+    Unbench(StationId),
+    /// A partly trusted station gets a new sponsor, once the old one's rounds have all been sealed.
+    Sponsor {
+        /// The partly trusted station.
+        leaf: StationId,
+        /// Its new sponsor.
+        sponsor: StationId,
+    },
+}
+
+/// What the council decided for one round.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Seal {
+    /// The round.
+    pub round: Round,
+    /// The digest of the seal before, or of the genesis.
+    pub previous: Digest,
+    /// The updates and their verdicts, packed against the ledger before this round.
+    pub manifest: PackedManifest,
+    /// The n by which the sum is divided.
+    pub stations: u32,
+    /// The round's terms. There are none until the stations have reported their first norms.
+    pub terms: Option<Terms>,
+    /// The optimiser's step. With none the model is at rest, and the sum is zero.
+    pub step: Option<Step>,
+    /// The digest of the sum.
+    pub sum: Digest,
+    /// The linear checksum of the sum, for comparison with what the origins recorded.
+    pub checksum: u32,
+    /// The digest of the fragment's state after this round.
+    pub state: Digest,
+    /// The digest of the [`Books`](crate::Books) after this round.
+    pub books: Digest,
+    /// The last round to which anyone who has seen this seal may offer. It never goes back.
+    pub horizon: Round,
+    /// Training time so far, by the clocks of successive leaders.
+    pub elapsed_ms: u64,
+    /// The length of a round at present.
+    pub period_us: u32,
+    /// Changes to the run's organisation.
+    pub amendments: Vec<Amendment>,
+    /// The leader that proposed it. Nobody outside the council sees a seal before it has committed.
+    pub signer: StationId,
+    /// The leader's signature of [`Seal::digest`].
+    pub signature: Signature,
+}
+
+impl Seal {
+    /// The digest of everything but the signature.
+    pub fn digest(&self) -> Digest {
+        Digest::of(&Seal { signature: Signature::default(), ..self.clone() })
+    }
+
+    /// What one step of the sum is worth in the round's mean update: the grid over n.
+    pub fn unit(&self) -> f32 {
+        self.terms.map_or(0.0, |terms| terms.scale.grid / self.stations as f32)
+    }
+}

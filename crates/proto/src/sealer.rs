@@ -1,0 +1,281 @@
+//! The leader's part: closing each round on time, and choosing the run's settings as it goes.
+//!
+//! Several proposals are in flight at once, so the sealer keeps its own chain and fragments as they
+//! will be once those commit. If they never do, it is thrown away with the leadership.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use relaywood_optim::{Conditions, Step, tune};
+use serde::{Deserialize, Serialize};
+
+use crate::ids::{micros, seconds};
+use crate::layout::NOMINAL_BITS;
+use crate::relay::{Open, Sum};
+use crate::replica::{Fragment, Replica};
+use crate::schedule::MAX_PERIOD;
+use crate::{
+    Amendment, Chain, Digest, FragmentId, Keys, MS, Micros, Packed, PackedManifest, Report, Round,
+    SECOND, Schedule, Seal, Settings, Signature, StationId, Terms, Vector, Verdict,
+};
+
+/// The most rounds that are open at once.
+pub(crate) const MAX_WINDOW: u64 = 128;
+/// The length of a round until the stations have been heard from.
+pub(crate) const FIRST_PERIOD: Micros = 100 * MS;
+const MIN_PERIOD: Micros = 20 * MS;
+/// The share of the busiest link that sealed sums may take. The rest is for catching up.
+const LINK_SHARE: f32 = 2.0 / 3.0;
+/// Rounds shorter than this share of the loop would add traffic, and hardly shorten the loop.
+const ROUNDS_PER_LOOP: Micros = 24;
+
+/// A seal and its sum, as the council's log holds them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Proposal {
+    pub seal: Arc<Seal>,
+    pub sum: Packed,
+}
+
+/// What the sealer reads from the rest of the node.
+pub(crate) struct Desk<'a> {
+    pub me: StationId,
+    pub settings: &'a Settings,
+    pub keys: &'a dyn Keys,
+    pub replica: &'a Replica,
+    pub report: &'a Report,
+    pub bottleneck_mbit: f32,
+}
+
+pub(crate) struct Sealer {
+    tip: Chain,
+    /// The fragments that have proposals in flight.
+    ahead: BTreeMap<FragmentId, Fragment>,
+    schedule: Schedule,
+    target_period: Micros,
+    link_bound: bool,
+    /// A running mean of the bytes that a round puts on an edge.
+    round_bytes: f32,
+    /// The moment at which the training clock read zero.
+    clock_zero: Micros,
+    /// When a round last had a vector in it.
+    fed_at: Micros,
+}
+
+impl Sealer {
+    /// Takes over from whoever made `chain`'s newest seal, which was applied here at `applied_at`.
+    pub fn new(now: Micros, chain: &Chain, applied_at: Micros) -> Sealer {
+        let head = chain.head();
+        let period = head.map_or(FIRST_PERIOD, |seal| Micros::from(seal.period_us));
+        Sealer {
+            tip: chain.clone(),
+            ahead: BTreeMap::new(),
+            schedule: Schedule { round: chain.round() + 1, at: now + period / 2, period },
+            target_period: period,
+            link_bound: false,
+            round_bytes: chain.layout().len(FragmentId(0)) as f32 * NOMINAL_BITS / 8.0,
+            clock_zero: applied_at - head.map_or(0, |seal| seal.elapsed_ms as Micros * MS),
+            fed_at: now,
+        }
+    }
+
+    /// The chain as it will be when everything proposed has committed.
+    pub fn tip(&self) -> &Chain {
+        &self.tip
+    }
+
+    /// Its `round` is the next to be proposed, and `at` is when.
+    pub fn schedule(&self) -> Schedule {
+        self.schedule
+    }
+
+    /// Puts off the next round.
+    pub fn postpone(&mut self, until: Micros) {
+        self.schedule.at = until;
+    }
+
+    /// Whether the training time that was planned has passed.
+    pub fn is_overtime(&self, now: Micros, settings: &Settings) -> bool {
+        self.tip.latest_terms().is_some() && seconds(now - self.clock_zero) >= settings.planned_s
+    }
+
+    /// Forgets fragments that the replica has caught up with.
+    pub fn note_committed(&mut self, round: Round) {
+        self.ahead.retain(|_, fragment| fragment.round > round);
+    }
+
+    /// Seals what is held for the next round. It waits for no branch.
+    pub fn propose(
+        &mut self,
+        now: Micros,
+        desk: &Desk,
+        held: Option<&Open>,
+        mut amendments: Vec<Amendment>,
+    ) -> Option<Proposal> {
+        let round = self.tip.round() + 1;
+        let id = self.tip.layout().fragment_of(round);
+        let before = self.ahead.get(&id).or(desk.replica.current(&self.tip, id))?.clone();
+        if self.tip.latest_terms().is_none() {
+            self.clock_zero = now;
+        }
+
+        // Exactly-once rests on this line, and on no origin's honesty or memory.
+        let ledger = &self.tip.books().ledger;
+        let unsealed = |sum: &&Sum| !sum.manifest.iter().any(|entry| ledger.contains(entry.id));
+        let Sum { manifest, vector, .. } = Sum::merge(
+            held.into_iter().flat_map(Open::branch).filter(unsealed),
+        )
+        .unwrap_or_else(|| {
+            let vector = Arc::new(Vector::zeros(self.tip.layout().len(id)));
+            Sum { manifest: [].into(), vector, checksum: 0 }
+        });
+        let fed = manifest.iter().any(|entry| !matches!(entry.verdict, Verdict::Refused { .. }));
+        if fed {
+            self.fed_at = now;
+        }
+
+        let conditions = self.conditions(now, desk, id);
+        let new_terms = self.new_terms(desk.settings, &conditions, id);
+        amendments.extend(new_terms.map(Amendment::Terms));
+        let has_terms = new_terms.or(self.tip.latest_terms()).is_some();
+        let window = if has_terms { self.window(desk.report) } else { 0 };
+        let mut seal = Seal {
+            round,
+            previous: self.tip.head_digest(),
+            manifest: PackedManifest::pack(&manifest, |origin| ledger.latest(origin)),
+            stations: conditions.stations,
+            terms: self.tip.terms(round),
+            step: None,
+            sum: vector.digest(),
+            checksum: vector.checksum(),
+            state: Digest::default(),
+            books: Digest::default(),
+            horizon: self.tip.horizon().max(round + window),
+            elapsed_ms: ((now - self.clock_zero) / MS) as u64,
+            period_us: self.schedule.period as u32,
+            amendments,
+            signer: desk.me,
+            signature: Signature::default(),
+        };
+        if fed || seal.terms.is_some() && self.is_coasting(now, desk) {
+            let previous = self.tip.books().marks[id.index()].step;
+            let step = tune::step(&conditions, &previous, &before.params, &vector.0, seal.unit());
+            seal.step = Some(bounded(step, seal.unit(), &vector, desk.settings.norm_bound));
+        }
+
+        let after = before.stepped(&seal, &vector);
+        seal.state = after.digest;
+        self.ahead.insert(id, after);
+        self.tip.enter(&seal, &manifest);
+        seal.books = Digest::of(self.tip.books());
+        seal.signature = desk.keys.sign(&seal.digest());
+        let proposal = Proposal { seal: Arc::new(seal), sum: vector.pack() };
+        self.tip.set_head(proposal.seal.clone());
+        self.reschedule(now, desk, &proposal);
+        Some(proposal)
+    }
+
+    /// Momentum runs on through empty rounds, but not once the stations have stopped.
+    fn is_coasting(&self, now: Micros, desk: &Desk) -> bool {
+        let usual_gap = micros(desk.report.survey.step_s(0.5).min(3600.0)) + self.sweep();
+        !self.is_overtime(now, desk.settings) && now - self.fed_at < 2 * SECOND + 2 * usual_gap
+    }
+
+    fn sweep(&self) -> Micros {
+        self.schedule.period * Micros::from(self.tip.layout().fragments)
+    }
+
+    fn conditions<'a>(&self, now: Micros, desk: &Desk<'a>, id: FragmentId) -> Conditions<'a> {
+        Conditions {
+            survey: &desk.report.survey,
+            stations: self.tip.roster().size(),
+            fragments: self.tip.layout().fragments,
+            fragment_len: self.tip.layout().len(id) as u32,
+            sweep_s: seconds(self.sweep()),
+            elapsed_s: seconds(now - self.clock_zero),
+            planned_s: desk.settings.planned_s,
+            sync_rate: desk.settings.sync_rate,
+            link_bound: self.link_bound,
+        }
+    }
+
+    /// Enough open rounds for the most distant station to reach one.
+    fn window(&self, report: &Report) -> u64 {
+        let rounds = 1.25 * report.survey.loop_s(1.0) / seconds(self.schedule.period);
+        (rounds.ceil() as u64).saturating_add(3).min(MAX_WINDOW)
+    }
+
+    /// Terms to announce, if they have changed enough and the last change has come into force.
+    fn new_terms(&self, settings: &Settings, now: &Conditions, id: FragmentId) -> Option<Terms> {
+        if self.tip.books().terms.len() > 1 {
+            return None;
+        }
+        let current = self.tip.latest_terms();
+        let scale = tune::scale(now, current.map(|terms| terms.scale))?;
+        let (bound, refuse_after) = tune::staleness_limits(now);
+        let staleness_bound = settings
+            .staleness_bound
+            .unwrap_or(bound.min(settings.refuse_after.unwrap_or(u32::MAX)));
+        let refuse_after = settings.refuse_after.unwrap_or(refuse_after.max(staleness_bound));
+
+        // An update is cut to half the cap. The slowest station's must fit, unless it alone would
+        // carry the model past the norm bound.
+        let slowest_mass = 2.0 + 2.0 * now.survey.step_s(0.98) / now.sweep_s;
+        let reach = self.tip.books().marks[id.index()].step.reach();
+        let within_bound = settings.norm_bound * now.stations as f32 / reach.max(f32::MIN_POSITIVE);
+        let wanted = (2.0 * scale.clip * slowest_mass).min(within_bound);
+        let cap = match current.map(|terms| terms.cap) {
+            _ if settings.norm_bound.is_infinite() => f32::INFINITY,
+            Some(cap) if (0.6..1.2).contains(&(wanted / cap)) => cap,
+            // The cap falls slowly, so that updates that are already logged still fit.
+            Some(cap) => wanted.max(0.7 * cap),
+            None => wanted,
+        };
+        Some(Terms { scale, cap, staleness_bound, refuse_after })
+            .filter(|terms| Some(*terms) != current)
+    }
+
+    /// Sets the time of the next round.
+    fn reschedule(&mut self, now: Micros, desk: &Desk, proposal: &Proposal) {
+        if !proposal.sum.0.is_empty() {
+            let bytes = proposal.sum.0.len() + proposal.seal.manifest.0.len() + 400;
+            self.round_bytes += (bytes as f32 - self.round_bytes) / 16.0;
+        }
+        let wanted = self.wanted_period(desk);
+        if (wanted - self.target_period).abs() > self.target_period / 12 {
+            self.target_period = wanted;
+        }
+        // Offers are already on their way by the old schedule, so rounds shorten only gradually.
+        let Schedule { round, at, period } = self.schedule;
+        let least = if proposal.seal.terms.is_some() { period - period / 64 } else { 0 };
+        let period = self.target_period.max(least);
+        // After a hiccup the old schedule, which everyone else has kept, is caught up with.
+        let at = if now - at > 4 * period { now + period } else { at + period };
+        self.schedule = Schedule { round: round + 1, at, period };
+    }
+
+    fn wanted_period(&mut self, desk: &Desk) -> Micros {
+        let (survey, settings) = (&desk.report.survey, desk.settings);
+        let fragments = settings.layout.fragments as f32;
+        let for_learning = micros(tune::sweep_s(survey) / fragments);
+        let for_links = (self.round_bytes * 8.0 / desk.bottleneck_mbit / LINK_SHARE) as Micros;
+        let for_window = micros(survey.loop_s(0.9)) / ROUNDS_PER_LOOP;
+        // A bound that the user set in sweeps must not catch stations for being slow.
+        let lag_s = survey.step_s(0.98) + survey.loop_s(0.9);
+        let for_bound = settings
+            .staleness_bound
+            .filter(|bound| *bound > 4)
+            .map_or(0, |bound| micros(1.25 * lag_s / (bound - 3) as f32 / fragments));
+        self.link_bound = for_links > for_learning.max(for_window);
+        let chosen = for_learning.max(for_links).max(for_window).max(for_bound).max(MIN_PERIOD);
+        settings.round_ms.map_or(chosen, |ms| Micros::from(ms) * MS).clamp(MS, MAX_PERIOD)
+    }
+}
+
+/// Slows a step until all that the round's sum will ever move the model, momentum included, is within
+/// the norm bound.
+fn bounded(step: Step, unit: f32, sum: &Vector, norm_bound: f32) -> Step {
+    let step = if step.is_sane() { step } else { Step::default() };
+    let distance = f64::from(step.reach()) * f64::from(unit) * sum.norm();
+    let limit = 0.999 * f64::from(norm_bound);
+    if distance > limit { step.slowed((limit / distance) as f32) } else { step }
+}

@@ -1,0 +1,67 @@
+//! The leader's slow work on the tree: benching relays that have been left, and naming sponsors.
+
+use std::collections::BTreeMap;
+
+use crate::{Amendment, Chain, Micros, Plan, Report, SECOND, StationId};
+
+/// Local repair deals with shorter absences, and the plan stays as it is.
+const BENCH_AFTER: Micros = 12 * SECOND;
+const UNBENCH_AFTER: Micros = 90 * SECOND;
+
+#[derive(Default)]
+pub(crate) struct Steward {
+    deserted_since: BTreeMap<StationId, Micros>,
+    benched_since: BTreeMap<StationId, Micros>,
+}
+
+impl Steward {
+    /// The amendments that the cluster's report calls for. `is_alive` says who has been heard from.
+    pub fn review(
+        &mut self,
+        now: Micros,
+        (tip, plan): (&Chain, &Plan),
+        report: &Report,
+        is_alive: impl Fn(StationId) -> bool,
+    ) -> Vec<Amendment> {
+        let mut amendments = sponsorships(tip, report);
+        let benched = &tip.books().benched;
+
+        // One child with a bad link of its own does not condemn a relay.
+        let mut deserted_since = BTreeMap::new();
+        for deserters in report.deserted.chunk_by(|a, b| a.0 == b.0) {
+            let relay = deserters[0].0;
+            let planned =
+                |id: &StationId| plan.parent(*id) == Some(relay) && tip.roster().is_trusted(*id);
+            let children = tip.roster().iter().map(|(id, _)| id).filter(planned).take(8).count();
+            if children > 0 && 2 * deserters.len() > children && !benched.contains(&relay) {
+                let since = self.deserted_since.get(&relay).copied().unwrap_or(now);
+                deserted_since.insert(relay, since);
+                amendments.extend((now - since > BENCH_AFTER).then_some(Amendment::Bench(relay)));
+            }
+        }
+        self.deserted_since = deserted_since;
+
+        self.benched_since.retain(|relay, _| benched.contains(relay));
+        for &relay in benched {
+            let since = *self.benched_since.entry(relay).or_insert(now);
+            if now - since > UNBENCH_AFTER && is_alive(relay) {
+                amendments.push(Amendment::Unbench(relay));
+            }
+        }
+        amendments
+    }
+}
+
+/// Makes each adopted leaf's parent its sponsor, unless a change for that leaf is still under way.
+fn sponsorships(tip: &Chain, report: &Report) -> Vec<Amendment> {
+    let roster = tip.roster();
+    let mut adopted = report.adopted.clone();
+    adopted.retain(|&(leaf, parent)| {
+        let current = tip.books().sponsors.get(&leaf);
+        let is_leaf = roster.get(leaf).is_some() && !roster.is_trusted(leaf);
+        let may_change = current.is_none_or(|s| s.station != parent && s.after <= tip.round());
+        is_leaf && may_change && roster.may_relay(parent)
+    });
+    adopted.dedup_by_key(|(leaf, _)| *leaf);
+    adopted.into_iter().map(|(leaf, sponsor)| Amendment::Sponsor { leaf, sponsor }).collect()
+}

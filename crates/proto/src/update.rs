@@ -1,0 +1,120 @@
+//! Updates, their verdicts, and the staleness rule.
+
+use relaywood_optim::Scale;
+use serde::{Deserialize, Serialize};
+
+use crate::{FragmentId, Packed, Round, UpdateId, Vector};
+
+/// One station's contribution to one fragment, as its origin logs it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Update {
+    /// Its name.
+    pub id: UpdateId,
+    /// The fragment that it changes.
+    pub fragment: FragmentId,
+    /// The newest sealed round that all of its work had seen.
+    pub base: Round,
+    /// The size of one step of its values.
+    pub grid: f32,
+    /// The linear checksum of its values.
+    pub checksum: u32,
+    /// Its values.
+    pub values: Packed,
+}
+
+/// What a round does with an update. Ages are in whole sweeps from the update's base.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Verdict {
+    /// Applied at weight 1/n.
+    Full,
+    /// Older than the staleness bound, and applied at weight (bound / age)² / n.
+    DownWeighted {
+        /// Its age.
+        age: u32,
+    },
+    /// Older than `refuse_after`. It is named in the seal, and moves nothing.
+    Refused {
+        /// Its age.
+        age: u32,
+    },
+}
+
+/// A line of a manifest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Entry {
+    /// The update.
+    pub id: UpdateId,
+    /// What is done with it.
+    pub verdict: Verdict,
+}
+
+/// The rules for offers to a round. They are announced before anyone may offer to that round, so an
+/// origin knows its update's verdict, and every relay holds a parcel to the same cap.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Terms {
+    /// The grid, and the clip on an update of one sweep's work.
+    pub scale: Scale,
+    /// The greatest L2 norm of all that one origin offers to one round.
+    pub cap: f32,
+    /// Updates older than this many sweeps are down-weighted.
+    pub staleness_bound: u32,
+    /// Updates older than this many sweeps are refused.
+    pub refuse_after: u32,
+}
+
+impl Terms {
+    /// The staleness rule.
+    pub fn verdict(&self, age: u32) -> Verdict {
+        if age > self.refuse_after {
+            Verdict::Refused { age }
+        } else if age > self.staleness_bound {
+            Verdict::DownWeighted { age }
+        } else {
+            Verdict::Full
+        }
+    }
+
+    /// The weight that goes with a verdict, as a share of 1/n. It falls with the square of the age so
+    /// that a whole backlog, however long, weighs less than one staleness bound's worth of updates.
+    pub fn weight(&self, verdict: Verdict) -> f64 {
+        match verdict {
+            Verdict::Full => 1.0,
+            Verdict::DownWeighted { age } => {
+                let ratio = f64::from(self.staleness_bound) / f64::from(age);
+                ratio * ratio
+            }
+            Verdict::Refused { .. } => 0.0,
+        }
+    }
+
+    /// What `update`, whose values are `values`, adds to a round under these terms.
+    pub fn contribution(&self, update: &Update, values: Vector, verdict: Verdict) -> Vector {
+        let factor = self.weight(verdict) * (f64::from(update.grid) / f64::from(self.scale.grid));
+        if factor == 1.0 {
+            return values;
+        }
+        let seed = u64::from(update.id.incarnation.0) << 32 | u64::from(update.id.sequence);
+        values.scaled(factor, seed)
+    }
+
+    /// The greatest norm, in grid steps, of one origin's offer among `stations`. Even with the norm
+    /// bound lifted, it is small enough that no sum can overflow.
+    pub fn cap_steps(&self, stations: u32) -> f64 {
+        let no_overflow = f64::from(i32::MAX / 2) / f64::from(stations);
+        (f64::from(self.cap) / f64::from(self.scale.grid)).min(no_overflow)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_rule_changes_just_past_each_limit() {
+        let scale = Scale { grid: 1.0, clip: 1.0 };
+        let terms = Terms { scale, cap: 1.0, staleness_bound: 10, refuse_after: 20 };
+        let weights = [10, 20, 21].map(|age| terms.weight(terms.verdict(age)));
+        assert_eq!(weights, [1.0, 0.25, 0.0]);
+        assert_eq!(terms.verdict(11), Verdict::DownWeighted { age: 11 });
+    }
+}

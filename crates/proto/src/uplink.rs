@@ -1,0 +1,303 @@
+//! Choosing a parent, and knowing when to leave one.
+//!
+//! Repair is local: a station walks its own list of choices and asks nobody. It makes before it breaks.
+//! Trouble only starts a search, and the station moves when a candidate has shown itself to be better.
+
+use std::collections::BTreeMap;
+
+use crate::effects::Effects;
+use crate::links::{Answer, BEAT, Links, SLOW_BEAT};
+use crate::{Chain, Choice, EdgeId, Link, MS, Micros, SECOND, StationId};
+
+/// How many choices are kept connected while all is well: the planned parent and one fallback.
+const KEPT_WARM: usize = 2;
+/// How long a station stays away from a parent that it had to leave. It doubles if that recurs.
+const SHUN: Micros = 5 * SECOND;
+/// After searching for this long, a station takes parents that it would otherwise pass over.
+const DESPERATE: Micros = SECOND;
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Parent {
+    pub station: StationId,
+    pub edge: EdgeId,
+    pub since: Micros,
+}
+
+/// What the rest of the node knows that bears on the choice.
+pub(crate) struct Situation<'a> {
+    pub chain: &'a Chain,
+    /// When a seal, or a part of a catch-up, last arrived.
+    pub progress_at: Micros,
+    pub period: Micros,
+    /// While fragments are being fetched, seals are expected to be late.
+    pub whole: bool,
+}
+
+/// A decision to change parent.
+pub(crate) struct Move {
+    pub to: Option<StationId>,
+    pub reason: &'static str,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Trouble {
+    Orphaned,
+    /// A ping is late. Fallbacks are asked now, so that they have answered if it comes to silence.
+    Late,
+    Silent,
+    /// The parent was caught sending something wrong, or losing what we send.
+    Faulty(&'static str),
+    /// The parent answers, but no seals come.
+    Stalled,
+}
+
+#[derive(Clone, Copy)]
+struct Shun {
+    until: Micros,
+    count: u32,
+    fault: Option<&'static str>,
+}
+
+pub(crate) struct Uplink {
+    me: StationId,
+    choices: Vec<Choice>,
+    parent: Option<Parent>,
+    edges: u32,
+    searching_since: Option<Micros>,
+    shunned: BTreeMap<StationId, Shun>,
+    /// Moves made because we trailed. If they do not help, the slow link is our own.
+    trailing_moves: u32,
+}
+
+impl Uplink {
+    pub fn new(me: StationId, choices: Vec<Choice>) -> Uplink {
+        let shunned = BTreeMap::new();
+        Uplink {
+            me,
+            choices,
+            parent: None,
+            edges: 0,
+            searching_since: None,
+            shunned,
+            trailing_moves: 0,
+        }
+    }
+
+    pub fn parent(&self) -> Option<Parent> {
+        self.parent
+    }
+
+    pub fn set_choices(&mut self, choices: Vec<Choice>) {
+        self.choices = choices;
+    }
+
+    /// The planned parent, if we have had to take another.
+    pub fn deserted(&self) -> Option<StationId> {
+        match (self.choices[0], self.parent) {
+            (Choice::Station(planned), Some(parent)) if planned != parent.station => Some(planned),
+            _ => None,
+        }
+    }
+
+    /// Takes `station` as parent, on a new edge.
+    pub fn attach(&mut self, now: Micros, station: Option<StationId>) -> Option<Parent> {
+        self.edges = self.edges.wrapping_add(1);
+        self.parent =
+            station.map(|station| Parent { station, edge: EdgeId(self.edges), since: now });
+        if station.is_some() {
+            self.searching_since = None;
+        }
+        self.parent
+    }
+
+    /// Avoids `station` for a while. With a `fault`, even when there is no other parent at hand.
+    pub fn shun(&mut self, now: Micros, station: StationId, fault: Option<&'static str>) {
+        self.shunned.retain(|_, shun| now < shun.until + 12 * SHUN);
+        let shun = self.shunned.entry(station).or_insert(Shun { until: now, count: 0, fault });
+        if now >= shun.until {
+            *shun = Shun { until: now + (SHUN << shun.count.min(4)), count: shun.count + 1, fault };
+        }
+        shun.fault = shun.fault.or(fault);
+    }
+
+    fn shun_on(&self, now: Micros, station: StationId) -> Option<Shun> {
+        self.shunned.get(&station).copied().filter(|shun| now < shun.until)
+    }
+
+    /// Keeps the right connections open, and decides whether to move.
+    pub fn review(
+        &mut self,
+        now: Micros,
+        situation: &Situation,
+        links: &mut Links,
+        effects: &mut Effects,
+    ) -> Option<Move> {
+        if let Some(reason) = self.parent.and_then(|parent| self.edge_ended(parent, links, effects))
+        {
+            return Some(Move { to: None, reason });
+        }
+        let trouble = self.trouble(now, situation, links, effects);
+        let starts_search = trouble.is_some() && self.searching_since.is_none();
+        self.searching_since = trouble.map(|_| self.searching_since.unwrap_or(now));
+
+        let candidates = self.candidates(now, trouble, situation.chain, links);
+        for &(id, _) in &candidates {
+            links.want(now, id, if trouble.is_some() { BEAT } else { SLOW_BEAT });
+            if starts_search {
+                links.ping_soon(id);
+            }
+        }
+        if let Some(parent) = self.parent {
+            links.want(now, parent.station, BEAT);
+        }
+
+        let chosen = self.choose(now, trouble, &candidates, situation, links)?;
+        if let Some(parent) = self.parent.filter(|_| chosen.blames_parent) {
+            self.shun(now, parent.station, None);
+        }
+        Some(Move { to: Some(chosen.station), reason: chosen.reason })
+    }
+
+    fn edge_ended(&self, parent: Parent, links: &Links, effects: &Effects) -> Option<&'static str> {
+        let open = effects.is_open(Link::Out(parent.station));
+        let Some(Answer { pulse, .. }) = links.answer(parent.station).filter(|_| open) else {
+            return Some("the connection closed");
+        };
+        if pulse.path.contains(&self.me) {
+            Some("the parent's path leads back here")
+        } else if pulse.echo > Some(parent.since) && pulse.edge != Some(parent.edge) {
+            Some("the parent ended the edge")
+        } else {
+            None
+        }
+    }
+
+    fn trouble(
+        &self,
+        now: Micros,
+        situation: &Situation,
+        links: &Links,
+        effects: &mut Effects,
+    ) -> Option<Trouble> {
+        let Some(parent) = self.parent else { return Some(Trouble::Orphaned) };
+        if let Some(fault) = self.shun_on(now, parent.station).and_then(|shun| shun.fault) {
+            return Some(Trouble::Faulty(fault));
+        }
+        let overdue_at = links.overdue_at(parent.station);
+        if overdue_at.is_some_and(|(_, silent_at)| effects.is_due(now, silent_at)) {
+            return Some(Trouble::Silent);
+        }
+        let round_trip = links.round_trip(parent.station).unwrap_or(0);
+        let patience = 3 * situation.period + round_trip + 200 * MS;
+        let patience = if situation.whole { patience } else { 30 * SECOND.max(patience) };
+        if now > situation.progress_at.max(parent.since) + patience {
+            return Some(Trouble::Stalled);
+        }
+        let late = overdue_at.is_some_and(|(late_at, _)| effects.is_due(now, late_at));
+        late.then_some(Trouble::Late)
+    }
+
+    /// The stations worth asking now, best first, each with whether it is a last resort. The list
+    /// grows as a search goes on, so that a short hiccup does not send everyone to the council.
+    fn candidates(
+        &self,
+        now: Micros,
+        trouble: Option<Trouble>,
+        chain: &Chain,
+        links: &Links,
+    ) -> Vec<(StationId, bool)> {
+        // Just after a start, the others may simply not be up yet.
+        let urgent = self.edges > 0 && trouble != Some(Trouble::Stalled);
+        let step = if urgent { 120 * MS } else { 600 * MS };
+        let searched = now - self.searching_since.unwrap_or(now);
+        let width = KEPT_WARM + (searched / step) as usize;
+
+        let mut candidates = Vec::new();
+        for choice in self.choices.iter().take(width) {
+            let Choice::Station(station) = choice else { continue };
+            candidates.push((*station, false));
+        }
+        if width >= self.choices.len() {
+            let council = &chain.books().council;
+            let leads = |id: &StationId| {
+                let claims = |answer: &Answer| answer.pulse.rooted && answer.pulse.path == [*id];
+                !links.is_silent(now, *id) && links.answer(*id).is_some_and(claims)
+            };
+            candidates.extend(council.iter().filter(|id| leads(id)).map(|id| (*id, false)));
+            candidates.extend(council.iter().filter(|id| !leads(id)).map(|id| (*id, true)));
+        }
+        if searched > 3 * DESPERATE {
+            // The council that we know of may be long gone. Try the whole roster, a few at a time.
+            let roster = chain.roster();
+            let turn = (searched / (3 * DESPERATE)) as usize * 2 + self.me.index();
+            let strangers = (turn..turn + 2).map(|i| StationId((i % roster.0.len()) as u32));
+            candidates.extend(strangers.filter(|id| roster.may_relay(*id)).map(|id| (id, true)));
+        }
+        candidates.retain(|(id, _)| *id != self.me);
+        candidates
+    }
+
+    fn choose(
+        &mut self,
+        now: Micros,
+        trouble: Option<Trouble>,
+        candidates: &[(StationId, bool)],
+        situation: &Situation,
+        links: &Links,
+    ) -> Option<Chosen> {
+        let since = self.searching_since.unwrap_or(now);
+        let desperate = now - since >= DESPERATE;
+        let current = self.parent.map(|parent| parent.station);
+        let current_place = candidates.iter().position(|(id, _)| Some(*id) == current);
+        let trailing_lead = self.trailing_lead(now, situation, links);
+
+        for (place, &(station, last_resort)) in candidates.iter().enumerate() {
+            let Some(Answer { pulse, at, lead }) = links.answer(station) else { continue };
+            let shun = self.shun_on(now, station);
+            let faulty = shun.is_some_and(|shun| shun.fault.is_some());
+            let fit =
+                pulse.serving && !pulse.path.contains(&self.me) && !links.is_silent(now, station);
+            if !fit || Some(station) == current || faulty && !(desperate && current.is_none()) {
+                continue;
+            }
+            // Old news will not do in a search: whatever hit the parent may have hit this one too.
+            let available = *at >= since && (!last_resort || desperate && pulse.rooted);
+            let better = current_place.is_none_or(|current| place < current) && !last_resort;
+            let healthy = pulse.rooted && shun.is_none();
+            let (reason, blames_parent) = match trouble {
+                Some(Trouble::Orphaned) if available => ("it was the best parent in reach", false),
+                Some(Trouble::Silent) if available => ("the parent fell silent", true),
+                Some(Trouble::Faulty(fault)) if available => (fault, true),
+                Some(Trouble::Stalled) if available && *lead >= 2 => ("no seals came", true),
+                None if healthy && trailing_lead.is_some_and(|limit| *lead >= limit) => {
+                    self.trailing_moves += 1;
+                    ("seals came too slowly", true)
+                }
+                None | Some(Trouble::Stalled) if better && healthy && *lead >= -2 => {
+                    ("a better place in the plan was free", false)
+                }
+                _ => continue,
+            };
+            return Some(Chosen { station, reason, blames_parent });
+        }
+        None
+    }
+
+    /// How far ahead of us a fallback must be to show that our parent is slow. None until the edge
+    /// has had time to catch up.
+    fn trailing_lead(&mut self, now: Micros, situation: &Situation, links: &Links) -> Option<i64> {
+        let parent = self.parent.filter(|_| situation.whole)?;
+        let round_trip = links.round_trip(parent.station)?;
+        if now - parent.since > 120 * SECOND {
+            self.trailing_moves = 0;
+        }
+        let settling = (SECOND + 4 * round_trip) << self.trailing_moves.min(6);
+        (now - parent.since > settling).then(|| 3 + (2 * round_trip + 200 * MS) / situation.period)
+    }
+}
+
+struct Chosen {
+    station: StationId,
+    reason: &'static str,
+    blames_parent: bool,
+}

@@ -1,0 +1,145 @@
+//! Integer vectors on the run's grid. Sums of them are exact in any order.
+
+use bytes::Bytes;
+use pco::{ChunkConfig, DeltaSpec, ModeSpec};
+use serde::{Deserialize, Serialize};
+
+use crate::{Digest, Rejection};
+
+/// One fragment's worth of grid steps.
+///
+/// Arithmetic wraps, so that a tally may pass through any value and still cancel exactly.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Vector(pub Vec<i32>);
+
+/// An entropy-coded [`Vector`]. The zero vector takes no bytes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Packed(pub Bytes);
+
+impl Vector {
+    /// The zero vector.
+    pub fn zeros(len: usize) -> Vector {
+        Vector(vec![0; len])
+    }
+
+    /// Adds `other`, which has the same length.
+    pub fn add(&mut self, other: &Vector) {
+        self.0.iter_mut().zip(&other.0).for_each(|(a, b)| *a = a.wrapping_add(*b));
+    }
+
+    /// Subtracts `other`, which has the same length.
+    pub fn subtract(&mut self, other: &Vector) {
+        self.0.iter_mut().zip(&other.0).for_each(|(a, b)| *a = a.wrapping_sub(*b));
+    }
+
+    /// The L2 norm in grid steps. It is summed in integers, so every station gets the same answer.
+    pub fn norm(&self) -> f64 {
+        let square = |v: &i32| u64::from(v.unsigned_abs()).pow(2);
+        // Chunks let the common case of small values run without 128-bit additions.
+        let chunk_sum = |chunk: &[i32]| {
+            if chunk.iter().fold(0, |bits, v| bits | v.unsigned_abs()) < 1 << 24 {
+                u128::from(chunk.iter().map(square).fold(0, u64::wrapping_add))
+            } else {
+                chunk.iter().map(|v| u128::from(square(v))).sum()
+            }
+        };
+        (self.0.chunks(4096).map(chunk_sum).sum::<u128>() as f64).sqrt()
+    }
+
+    /// A linear checksum: that of a sum is the (wrapping) sum of its parts' checksums.
+    pub fn checksum(&self) -> u32 {
+        self.0.iter().zip(0u32..).fold(0, |total: u32, (value, index)| {
+            let mixed = index.wrapping_add(1).wrapping_mul(0x9e37_79b1);
+            total.wrapping_add((*value as u32).wrapping_mul((mixed ^ (mixed >> 15)) | 1))
+        })
+    }
+
+    /// The hash of the values as little-endian integers.
+    pub fn digest(&self) -> Digest {
+        Digest::of_bytes(bytemuck::cast_slice(&self.0))
+    }
+
+    /// Multiplies by `factor`, and rounds without bias: value `i` becomes
+    /// `floor(value * factor + u)`, where `u` is the top 53 bits of SplitMix64's output number
+    /// `i + 1` from `seed`, as a fraction. A checker can therefore repeat it.
+    pub fn scaled(&self, factor: f64, seed: u64) -> Vector {
+        let mut state = seed;
+        let round = |value: &i32| {
+            state = state.wrapping_add(0x9e37_79b9_7f4a_7c15);
+            let z = (state ^ (state >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+            let z = (z ^ (z >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+            let fraction = ((z ^ (z >> 31)) >> 11) as f64 / (1u64 << 53) as f64;
+            (f64::from(*value) * factor + fraction).floor() as i32
+        };
+        Vector(self.0.iter().map(round).collect())
+    }
+
+    /// Entropy-codes the vector.
+    pub fn pack(&self) -> Packed {
+        if self.0.iter().all(|value| *value == 0) {
+            return Packed::default();
+        }
+        // Gradients have no order to exploit, so the coder's searches for one are turned off.
+        let config = ChunkConfig::default()
+            .with_mode_spec(ModeSpec::Classic)
+            .with_delta_spec(DeltaSpec::NoOp)
+            .with_compression_level(5);
+        let bytes = pco::standalone::simple_compress(&self.0, &config);
+        Packed(bytes.expect("the coder's settings are valid").into_boxed_slice().into())
+    }
+}
+
+impl Packed {
+    /// Decodes exactly `len` values. The sender has no say in how much memory that takes.
+    pub fn unpack(&self, len: usize) -> Result<Vector, Rejection> {
+        let mut vector = Vector::zeros(len);
+        if self.0.is_empty() {
+            return Ok(vector);
+        }
+        match pco::standalone::simple_decompress_into(&self.0, &mut vector.0) {
+            Ok(progress) if progress.n_processed == len && progress.finished => Ok(vector),
+            _ => {
+                Err(Rejection::Malformed("a vector that does not decode to its fragment's length"))
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn sample(len: usize, stride: i32) -> Vector {
+        Vector((0..len as i32).map(|i| (i * stride) % 17 - 8).collect())
+    }
+
+    #[test]
+    fn packing_round_trips_and_insists_on_the_length() {
+        for len in [1, 255, 256, 1000, 1024] {
+            let vector = sample(len, 5);
+            assert_eq!(vector.pack().unpack(len), Ok(vector.clone()));
+            assert!(vector.pack().unpack(len + 1).is_err());
+            assert!(vector.pack().unpack(len - 1).is_err());
+        }
+    }
+
+    #[test]
+    fn the_checksum_of_a_sum_is_the_sum_of_the_checksums() {
+        let (mut a, b) = (sample(100, 3), sample(100, 7));
+        let expected = a.checksum().wrapping_add(b.checksum());
+        a.add(&b);
+        assert_eq!(a.checksum(), expected);
+    }
+
+    #[test]
+    fn scaling_is_unbiased() {
+        let total: i32 = Vector(vec![1; 100_000]).scaled(0.25, 9).0.iter().sum();
+        assert!((24_500..25_500).contains(&total), "{total}");
+    }
+
+    #[test]
+    fn the_norm_survives_extreme_values() {
+        assert_eq!(Vector(vec![i32::MIN; 16]).norm(), 4.0 * 2f64.powi(31));
+        assert_eq!(Vector(vec![3, -4]).norm(), 5.0);
+    }
+}

@@ -1,0 +1,55 @@
+//! What the trainer needs in order to look ahead, detached from the node.
+
+use std::sync::Arc;
+
+use relaywood_optim::{Heard, Learner, Outlook, Params, Step};
+
+use crate::{Round, Vector};
+
+/// One fragment as a station knows it at some moment: its sealed state, and the sums heard since.
+#[derive(Clone, Debug)]
+pub struct View {
+    /// The newest sealed round.
+    pub base: Round,
+    pub(crate) params: Arc<Params>,
+    pub(crate) step: Step,
+    /// For each open round: how many sweeps ahead it is, its sum so far, and what a step of that is worth.
+    pub(crate) heard: Vec<(u32, Arc<Vector>, f32)>,
+    pub(crate) lead_sweeps: f32,
+    pub(crate) sweep_s: f32,
+    pub(crate) sealed_sweeps: u64,
+    pub(crate) stations: u32,
+    pub(crate) norm_bound: f32,
+}
+
+impl View {
+    /// Writes the weights at which a trainer whose steps take `step_s` should take its next gradient.
+    pub fn look_ahead(&self, learner: &mut Learner, step_s: f32, weights_out: &mut [f32]) {
+        // Each round's sum is held to half the bound, so no parcel can change it by more than the whole.
+        let bounded = |sum: &Vector, unit: f32| {
+            let distance = self.step.reach() * unit * sum.norm() as f32;
+            if distance > self.norm_bound / 2.0 {
+                unit * self.norm_bound / 2.0 / distance
+            } else {
+                unit
+            }
+        };
+        let heard: Vec<_> = (self.heard.iter())
+            .map(|(ahead, sum, unit)| Heard {
+                sweeps_ahead: *ahead,
+                sum: &sum.0,
+                unit: bounded(sum, *unit),
+            })
+            .collect();
+        let outlook = Outlook {
+            params: &self.params,
+            step: self.step,
+            heard: &heard,
+            lead_sweeps: self.lead_sweeps,
+            step_sweeps: step_s / self.sweep_s,
+            sealed_sweeps: self.sealed_sweeps,
+            stations: self.stations,
+        };
+        learner.look_ahead(&outlook, weights_out);
+    }
+}

@@ -1,0 +1,143 @@
+//! The state folder: the protocol's files, and the threads that write them. See `docs/disk.md`.
+
+mod log;
+mod writer;
+
+use std::collections::BTreeMap;
+use std::fs::{self, TryLockError};
+use std::path::{Path, PathBuf};
+
+use bytes::Bytes;
+use relaywood_proto::{Digest, File, Genesis, StationId, Ticket, Write, founding_writes};
+use tokio::sync::mpsc::UnboundedSender;
+
+use self::log::Log;
+pub(crate) use self::log::sync_parent;
+use self::writer::Writer;
+pub(crate) use self::writer::{Barrier, Report};
+use crate::{Error, Result};
+
+/// Prepares a founding station's state folder. Do it once, before the station's very first start.
+///
+/// Never do it again after a disk has been lost: a council member would forget its votes, and yet be
+/// believed.
+pub fn prepare_state(state: &Path, genesis: &Genesis, me: StationId) -> Result<()> {
+    let mut folder = State::lock(state, genesis.digest(), me)?;
+    for write in founding_writes(genesis, me) {
+        if !folder.read(write.file)?.is_empty() {
+            return Err(Error::bad_file(state, "this folder has been prepared already"));
+        }
+        folder.logs.get_mut(&write.file).expect("it was just read").replace(&write.records)?;
+    }
+    Ok(())
+}
+
+/// Creates a folder, if need be, so that it survives a power cut.
+pub(crate) fn create_folder(path: &Path) -> Result<()> {
+    if path.is_dir() {
+        return Ok(());
+    }
+    fs::create_dir_all(path).and_then(|()| sync_parent(path)).map_err(Error::disk("create", path))
+}
+
+/// The state folder while the station starts.
+pub(crate) struct State {
+    path: PathBuf,
+    owner: Digest,
+    lock: fs::File,
+    logs: BTreeMap<File, Log>,
+    /// What was found damaged, for the operator.
+    pub damage: Vec<String>,
+}
+
+impl State {
+    pub fn lock(path: &Path, run: Digest, me: StationId) -> Result<State> {
+        create_folder(path)?;
+        let lock_path = path.join("lock");
+        let lock = fs::File::create(&lock_path).map_err(Error::disk("create", &lock_path))?;
+        lock.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => Error::Locked(path.to_owned()),
+            TryLockError::Error(cause) => Error::disk("lock", &lock_path)(cause),
+        })?;
+        // The last process may have died between a rename and the sync of its folder.
+        sync_parent(&lock_path).map_err(Error::disk("sync", path))?;
+        let owner = Digest::of(&(run, me));
+        Ok(State { path: path.to_owned(), owner, lock, logs: BTreeMap::new(), damage: Vec::new() })
+    }
+
+    /// The records of a file that can be relied on.
+    pub fn read(&mut self, file: File) -> Result<Vec<Bytes>> {
+        let name = match file {
+            File::Outbox => "outbox".to_owned(),
+            File::Council => "council".to_owned(),
+            File::Books => "books".to_owned(),
+            File::Fragment(fragment) => format!("fragment-{:04}", fragment.0),
+        };
+        let (mut log, mut contents) = Log::open(self.path.join(name), self.owner)?;
+        if let Some(damage) = contents.damage {
+            // Each update stands alone. In the other files, a part means nothing without the rest.
+            if file != File::Outbox {
+                contents.records.clear();
+            }
+            let consequence = match file {
+                File::Outbox => {
+                    "Its intact records are kept; an unsealed update in the rest is lost"
+                }
+                File::Council => "The station will rejoin the council as a new member",
+                File::Books | File::Fragment(_) => "It will be fetched again from a neighbour",
+            };
+            let aside = log.set_aside(&contents.records)?;
+            self.damage.push(format!("{}: {damage}. {consequence}", aside.display()));
+        }
+        self.logs.insert(file, log);
+        Ok(contents.records)
+    }
+
+    /// Starts the writing threads. `before_outbox_replace` guards what the outbox is about to forget.
+    pub fn into_disk(
+        mut self,
+        genesis: &Genesis,
+        before_outbox_replace: Barrier,
+        reports: UnboundedSender<Report>,
+    ) -> Result<Disk> {
+        let fragments = genesis.settings.layout.fragment_ids().map(File::Fragment);
+        for file in [File::Outbox, File::Council, File::Books].into_iter().chain(fragments) {
+            if !self.logs.contains_key(&file) {
+                self.read(file)?;
+            }
+        }
+        let mut only = |file| self.logs.remove_entry(&file).into_iter().collect();
+        let (outbox, council) = (only(File::Outbox), only(File::Council));
+        Ok(Disk {
+            outbox: Writer::spawn("outbox", outbox, Some(before_outbox_replace), reports.clone())?,
+            council: Writer::spawn("council", council, None, reports.clone())?,
+            checkpoint: Writer::spawn("checkpoint", self.logs, None, reports)?,
+            _lock: self.lock,
+        })
+    }
+}
+
+/// The state folder of a running station. Each kind of write has its own thread, so that a long
+/// checkpoint never holds up an update or a vote.
+pub(crate) struct Disk {
+    outbox: Writer,
+    council: Writer,
+    checkpoint: Writer,
+    _lock: fs::File,
+}
+
+impl Disk {
+    pub fn submit(&self, ticket: Ticket, write: Write) {
+        let writer = match write.file {
+            File::Outbox => &self.outbox,
+            File::Council => &self.council,
+            File::Books | File::Fragment(_) => &self.checkpoint,
+        };
+        writer.submit(ticket, write);
+    }
+
+    /// Waits for every write that has been submitted.
+    pub fn close(&mut self) -> Result<()> {
+        self.outbox.close().and(self.council.close()).and(self.checkpoint.close())
+    }
+}

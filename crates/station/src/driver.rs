@@ -1,0 +1,239 @@
+//! The loop that feeds the node, and carries out what it asks for.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use relaywood_proto::{Event, File, MS, Micros, Node, Output, SECOND, StationId, Ticket, Write};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep_until};
+
+use crate::disk::{Disk, Report, State};
+use crate::net::{Door, Input, Network, Tls};
+use crate::record::Recorder;
+use crate::station::Shared;
+use crate::{Config, Error, Observer, Receipt, Result};
+
+/// Connections stop reading when this many inputs wait for the node.
+const MAX_INPUTS: usize = 64;
+const SAMPLE_EVERY: Micros = 100 * MS;
+
+pub struct Driver {
+    shared: Arc<Shared>,
+    network: Network,
+    inputs: mpsc::Receiver<Input>,
+    disk: Disk,
+    reports: mpsc::UnboundedReceiver<Report>,
+    recorder: Recorder,
+    observer: Option<Observer>,
+    /// Events and writes that wait until the record has been written.
+    events: Vec<Event>,
+    writes: Vec<(Ticket, Write)>,
+    /// How many writes the disk has yet to finish.
+    unsynced: usize,
+    /// What each writer that is failing has to say.
+    troubles: BTreeMap<&'static str, String>,
+    next_sample: Micros,
+}
+
+impl Driver {
+    /// Must be called on the station's runtime.
+    pub fn new(
+        config: Config,
+        me: StationId,
+        mut state: State,
+        shared: Arc<Shared>,
+    ) -> Result<Self> {
+        let (input_sender, inputs) = mpsc::channel(MAX_INPUTS);
+        let (report_sender, reports) = mpsc::unbounded_channel();
+        let door = Arc::new(Door {
+            tls: Tls::new(&config.identity, shared.traffic.clone()),
+            transport: config.transport.clone(),
+            run: config.genesis.digest(),
+            shared: shared.clone(),
+            inputs: input_sender,
+        });
+        let node = shared.node.lock();
+        let on_roster = node.chain().roster().get(me).and_then(|station| station.address.clone());
+        if let Some(address) = config.listen.clone().or(on_roster) {
+            let listener = config.transport.listen(&address);
+            let listener = listener.map_err(|cause| Error::Listen { address, cause })?;
+            tokio::spawn(door.clone().serve(listener));
+        }
+        let mut recorder = Recorder::start(&config, me, node.incarnation())?;
+        drop(node);
+        for damage in state.damage.drain(..) {
+            tracing::error!("{damage}");
+            recorder.add_trouble(damage);
+        }
+        Ok(Driver {
+            disk: state.into_disk(&config.genesis, recorder.barrier(), report_sender)?,
+            network: Network::new(door, me, config.tap),
+            observer: config.observer,
+            events: Vec::new(),
+            writes: Vec::new(),
+            unsynced: 0,
+            troubles: BTreeMap::new(),
+            next_sample: 0,
+            shared,
+            inputs,
+            reports,
+            recorder,
+        })
+    }
+
+    /// Runs until the station is told to stop.
+    pub async fn run(mut self) -> Result<()> {
+        let shared = self.shared.clone();
+        let (timer, stop) = (sleep_until(Instant::now()), shared.stop.notified());
+        tokio::pin!(timer, stop);
+        let mut batch = Vec::new();
+        loop {
+            let mut report = None;
+            tokio::select! {
+                biased;
+                () = &mut stop => return self.finish().await,
+                received = self.reports.recv() => report = Some(received.ok_or(Error::Stopped)?),
+                _ = self.inputs.recv_many(&mut batch, MAX_INPUTS) => {}
+                () = &mut timer => {}
+            }
+            let due = self.turn(report, &mut batch);
+            let due = Instant::from_std(shared.started + Duration::from_micros(due as u64));
+            if timer.is_elapsed() || timer.deadline() != due {
+                timer.as_mut().reset(due);
+            }
+        }
+    }
+
+    /// Gives the node all that has come in, and says when it next needs the time.
+    fn turn(&mut self, report: Option<Report>, batch: &mut Vec<Input>) -> Micros {
+        let shared = self.shared.clone();
+        let mut node = shared.node.lock();
+        let now = shared.now();
+        report.into_iter().for_each(|report| self.handle_report(&mut node, now, report));
+        for input in batch.drain(..) {
+            if let Input::Caller(..) = input {
+                // What was meant for the caller's old connection must not reach its new one.
+                self.drain(&mut node, now);
+            }
+            self.network.handle(&mut node, now, input);
+        }
+        if now >= self.next_sample
+            && let Some(sample) = { shared.counts.lock().sample.take() }
+        {
+            self.next_sample = now + SAMPLE_EVERY;
+            node.handle_sample(now, sample);
+        }
+        self.network.follow_roster(&mut node, now);
+        self.drain(&mut node, now);
+        let now = shared.now();
+        if node.poll_timeout() <= now {
+            node.handle_timeout(now);
+            self.drain(&mut node, now);
+        }
+        let due = node.poll_timeout().clamp(now, now + SECOND);
+        drop(node);
+        self.commit();
+        due
+    }
+
+    fn handle_report(&mut self, node: &mut Node, now: Micros, report: Report) {
+        match report {
+            Report::Synced(tickets) => {
+                self.unsynced -= tickets.len();
+                tickets.into_iter().for_each(|ticket| node.handle_synced(now, ticket));
+            }
+            Report::Trouble(writer, trouble) => self.set_trouble(writer, trouble),
+        }
+    }
+
+    /// Takes the node's outputs. None of them shows outside the process until the driver has called
+    /// [`commit`](Self::commit): connections run on this thread, and writes are held back.
+    fn drain(&mut self, node: &mut Node, now: Micros) {
+        while let Some(output) = node.poll_output() {
+            match output {
+                Output::Dial(peer) => self.network.dial(node.chain(), peer),
+                Output::HangUp(link) => self.network.hang_up(link),
+                Output::Send(link, message) => self.network.send(node, now, link, message),
+                Output::Write(ticket, write) => self.writes.push((ticket, write)),
+                Output::Cut(cut) => {
+                    let update = self.shared.work[cut.fragment.index()].lock().cut(cut);
+                    if let Some((base, values)) = update {
+                        node.handle_update(now, cut, base, values);
+                    }
+                }
+                Output::Event(event) => self.events.push(event),
+            }
+        }
+    }
+
+    /// Writes the record, and then lets out what had to wait for it.
+    fn commit(&mut self) {
+        self.events.iter().for_each(|event| self.recorder.add(event));
+        let recorded = self.recorder.flush();
+        // While the record cannot be written, the outbox takes nothing on and forgets nothing.
+        let may_go =
+            |(_, write): &mut (Ticket, Write)| recorded.is_ok() || write.file != File::Outbox;
+        for (ticket, write) in self.writes.extract_if(.., may_go) {
+            self.unsynced += 1;
+            self.disk.submit(ticket, write);
+        }
+        self.set_trouble("record", recorded.err().map(|error| error.to_string()));
+        for event in self.events.drain(..) {
+            publish(&self.shared, &event);
+            if let Some(observer) = &mut self.observer {
+                observer(&event);
+            }
+        }
+    }
+
+    fn set_trouble(&mut self, writer: &'static str, trouble: Option<String>) {
+        match trouble {
+            Some(trouble) if !self.troubles.contains_key(writer) => {
+                let trouble =
+                    format!("{trouble}. Nothing accepted is lost, and it will be retried");
+                tracing::error!("{trouble}");
+                self.recorder.add_trouble(trouble.clone());
+                self.troubles.insert(writer, trouble);
+            }
+            None if self.troubles.remove(writer).is_some() => {
+                tracing::info!("the {writer} can be written again");
+            }
+            _ => return,
+        }
+        self.shared.counts.lock().trouble = self.troubles.values().next().cloned();
+    }
+
+    /// Checkpoints, and waits for the disk unless it is failing. The node's clock is held still, so
+    /// that it starts nothing new.
+    async fn finish(mut self) -> Result<()> {
+        let shared = self.shared.clone();
+        let now = shared.now();
+        shared.node.lock().checkpoint(now);
+        loop {
+            self.drain(&mut shared.node.lock(), now);
+            self.commit();
+            if self.unsynced == 0 || !self.troubles.is_empty() {
+                return self.disk.close().and(self.recorder.stop());
+            }
+            let report = self.reports.recv().await.ok_or(Error::Stopped)?;
+            self.handle_report(&mut shared.node.lock(), now, report);
+        }
+    }
+}
+
+/// Counts an event, and sends its receipt if it has one.
+fn publish(shared: &Shared, event: &Event) {
+    let mut counts = shared.counts.lock();
+    let receipt = match *event {
+        Event::Accepted(ref update) => {
+            counts.accepted += 1;
+            Receipt::Accepted(update.id)
+        }
+        Event::Settled { id, outcome } => Receipt::Settled { id, outcome },
+        Event::Rejected { .. } => return counts.rejected += 1,
+        Event::Applied { .. } => return (counts.turned_away, counts.unreachable) = (None, None),
+        _ => return,
+    };
+    counts.subscribers.retain(|subscriber| subscriber.try_send(receipt).is_ok());
+}

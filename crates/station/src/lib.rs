@@ -1,0 +1,22 @@
+//! The process around a protocol [`Node`](relaywood_proto::Node): its sockets, disk and clock.
+//!
+//! A [`Station`] drives the node on a thread of its own, and hands out a [`Trainer`] that never waits
+//! for the network. Three more threads write to the disk, so that no fsync holds up a message.
+//! What the station does goes into its [`record`].
+
+mod disk;
+mod driver;
+mod error;
+mod frame;
+mod identity;
+mod net;
+pub mod record;
+mod station;
+mod trainer;
+
+pub use disk::prepare_state;
+pub use error::{Error, Result};
+pub use identity::Identity;
+pub use net::{Listener, Outgoing, Pending, Stream, Tap, Tcp, Transport};
+pub use station::{Config, Observer, Receipt, Station, Status};
+pub use trainer::Trainer;

@@ -1,0 +1,97 @@
+//! Opening connections: dialling out, and letting callers in.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use relaywood_proto::{Digest, PublicKey, StationId};
+use tokio::io::AsyncWriteExt;
+use tokio::sync::mpsc;
+use tokio::task::JoinHandle;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+use super::Input;
+use super::greeting::{self, Answer, Hello, MAX_GREETING_LEN};
+use super::tls::{Secured, Tls};
+use super::transport::{Listener, Stream, Transport};
+use crate::error::remedy;
+use crate::station::Shared;
+
+/// Long enough for any honest handshake. The node gives up sooner when it has a better choice.
+const HANDSHAKE_LIMIT: Duration = Duration::from_secs(20);
+const MAX_HANDSHAKES: usize = 256;
+/// When callers queue, a handshake older than this makes way. Idle ones cannot hold the door shut.
+const CROWDED_LIMIT: Duration = Duration::from_secs(2);
+
+/// What it takes to open a connection.
+pub struct Door {
+    pub tls: Tls,
+    pub transport: Arc<dyn Transport>,
+    pub run: Digest,
+    pub shared: Arc<Shared>,
+    pub inputs: mpsc::Sender<Input>,
+}
+
+impl Door {
+    /// Connects to the holder of `key`. Its answer to our hello is the first thing to read.
+    pub async fn dial(
+        &self,
+        peer: StationId,
+        address: &str,
+        key: PublicKey,
+    ) -> io::Result<Secured> {
+        let opening = async {
+            let stream = self.transport.dial(peer, address).await?;
+            let (mut stream, shown) = self.tls.connect(stream).await?;
+            if shown != key {
+                let reason = format!("the key at {address} is not the one on the roster");
+                return Err(io::Error::new(io::ErrorKind::PermissionDenied, reason));
+            }
+            greeting::say(&mut stream, &Hello::new(self.run)).await?;
+            Ok(stream)
+        };
+        timeout(HANDSHAKE_LIMIT, opening).await?
+    }
+
+    /// Takes connections for as long as the station runs.
+    pub async fn serve(self: Arc<Self>, mut listener: Box<dyn Listener>) {
+        let mut handshakes: VecDeque<(Instant, JoinHandle<_>)> = VecDeque::new();
+        loop {
+            match listener.accept().await {
+                Ok(stream) => {
+                    let handshake = timeout(HANDSHAKE_LIMIT, self.clone().admit(stream));
+                    handshakes.push_back((Instant::now(), tokio::spawn(handshake)));
+                }
+                Err(error) => {
+                    tracing::warn!("cannot take a connection: {error}{}", remedy(&error));
+                    sleep(Duration::from_millis(200)).await;
+                }
+            }
+            handshakes.retain(|(_, task)| !task.is_finished());
+            if handshakes.len() >= MAX_HANDSHAKES
+                && let Some((began, mut oldest)) = handshakes.pop_front()
+                && timeout_at(began + CROWDED_LIMIT, &mut oldest).await.is_err()
+            {
+                oldest.abort();
+            }
+        }
+    }
+
+    async fn admit(self: Arc<Self>, stream: Box<dyn Stream>) -> io::Result<()> {
+        let (mut stream, key) = self.tls.accept(stream).await?;
+        let hello: Hello = greeting::hear(&mut stream, MAX_GREETING_LEN).await?;
+        let admitted = hello.admit(&key, self.run, self.shared.node.lock().chain().roster());
+        let answer: Answer = admitted.clone().map(drop);
+        greeting::say(&mut stream, &answer).await?;
+        match admitted {
+            Ok(peer) => drop(self.inputs.send(Input::Caller(peer, Box::new(stream))).await),
+            // To close with bytes unread would reset the connection, and could destroy the reason.
+            Err(_) => {
+                stream.shutdown().await?;
+                tokio::io::copy(&mut stream, &mut tokio::io::sink()).await?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,186 @@
+//! A station's connections. See `docs/transport.md`.
+
+mod connection;
+mod door;
+mod greeting;
+mod lanes;
+mod tls;
+mod transport;
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::Arc;
+
+use relaywood_proto::{Chain, Lane, Link, Message, Micros, Node, Roster, StationId};
+use tokio::task::AbortHandle;
+
+use self::connection::{Connection, News, Queue};
+pub(crate) use self::door::Door;
+pub use self::lanes::Outgoing;
+use self::tls::Secured;
+pub(crate) use self::tls::Tls;
+pub(crate) use self::transport::Traffic;
+pub use self::transport::{Listener, Pending, Stream, Tcp, Transport};
+use crate::error::remedy;
+
+/// Only a peer that asks and never reads lets a queue grow this long. It is hung up on.
+const MAX_WAITING: usize = 1 << 14;
+
+/// A hand on everything that a station sends, for playing a faulty or hostile one.
+pub trait Tap: Send {
+    /// Puts in `out` whatever should be sent in place of `message`.
+    fn send(&mut self, chain: &Chain, link: Link, message: Message, out: &mut Vec<Outgoing>);
+}
+
+/// What the network's tasks tell the driver.
+pub(crate) enum Input {
+    /// A station has dialled us, and been admitted.
+    Caller(StationId, Box<Secured>),
+    News {
+        link: Link,
+        serial: u64,
+        news: News,
+    },
+}
+
+/// The driver's hold on a connection. To drop it is to hang up.
+struct Line {
+    serial: u64,
+    queue: Arc<Queue>,
+    task: AbortHandle,
+}
+
+impl Drop for Line {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+/// Every connection of a station.
+pub(crate) struct Network {
+    door: Arc<Door>,
+    me: StationId,
+    tap: Option<Box<dyn Tap>>,
+    lines: HashMap<Link, Line>,
+    next_serial: u64,
+    /// The roster against which the lines were last checked.
+    roster: Arc<Roster>,
+}
+
+impl Network {
+    pub fn new(door: Arc<Door>, me: StationId, tap: Option<Box<dyn Tap>>) -> Network {
+        Network { door, me, tap, lines: HashMap::new(), next_serial: 0, roster: Arc::default() }
+    }
+
+    pub fn dial(&mut self, chain: &Chain, peer: StationId) {
+        let place = chain.roster().get(peer).and_then(|s| Some((s.address.clone()?, s.key)));
+        let door = self.door.clone();
+        self.open(chain, Link::Out(peer), async move {
+            let (address, key) = place.ok_or_else(|| io::Error::other("it has no address"))?;
+            door.dial(peer, &address, key).await
+        });
+    }
+
+    fn open(
+        &mut self,
+        chain: &Chain,
+        link: Link,
+        opening: impl Future<Output = io::Result<Secured>> + Send + 'static,
+    ) {
+        let roster = chain.roster();
+        let speed_mbit = |id| roster.get(id).map_or(f32::INFINITY, |station| station.link_mbit);
+        let bytes_per_ms = speed_mbit(self.me).min(speed_mbit(link.peer())) * 125.0;
+        self.next_serial += 1;
+        let (serial, queue) = (self.next_serial, Arc::<Queue>::default());
+        let connection = Connection {
+            link,
+            serial,
+            queue: queue.clone(),
+            inputs: self.door.inputs.clone(),
+            max_message_len: Message::max_len(chain.layout(), roster.0.len()),
+            // About 4 ms of the slower link, and no more than one TLS record.
+            batch_len: ((4.0 * bytes_per_ms) as usize).clamp(4_000, 16_000),
+        };
+        let task = tokio::spawn(connection.run(opening)).abort_handle();
+        self.lines.insert(link, Line { serial, queue, task });
+    }
+
+    pub fn hang_up(&mut self, link: Link) {
+        self.lines.remove(&link);
+    }
+
+    /// Queues a message. It leaves only once the driver has yielded.
+    pub fn send(&mut self, node: &mut Node, now: Micros, link: Link, message: Message) {
+        let Some(line) = self.lines.get(&link) else { return };
+        let (lane, mut lanes) = (message.lane(), line.queue.lanes.lock());
+        if let Some(tap) = &mut self.tap {
+            let mut tapped = Vec::new();
+            tap.send(node.chain(), link, message, &mut tapped);
+            tapped.into_iter().for_each(|outgoing| lanes.push(outgoing));
+        } else {
+            lanes.push(Outgoing::Message(message));
+        }
+        if lane == Lane::Bulk {
+            lanes.mark();
+        }
+        line.queue.filled.notify_one();
+        if lanes.waiting() > MAX_WAITING {
+            drop(lanes);
+            self.hang_up(link);
+            node.handle_disconnected(now, link);
+        }
+    }
+
+    /// Passes an input on to the node, unless it comes from a connection that has been dropped.
+    pub fn handle(&mut self, node: &mut Node, now: Micros, input: Input) {
+        let (link, serial, news) = match input {
+            Input::News { link, serial, news } => (link, serial, news),
+            Input::Caller(peer, stream) => {
+                if node.chain().roster().get(peer).is_some() {
+                    self.open(node.chain(), Link::In(peer), async { Ok(*stream) });
+                    node.handle_connected(now, Link::In(peer));
+                }
+                return;
+            }
+        };
+        if self.lines.get(&link).is_none_or(|line| line.serial != serial) {
+            return;
+        }
+        match news {
+            News::Connected => node.handle_connected(now, link),
+            News::Message(message) => node.handle_message(now, link, *message),
+            News::Malformed(rejection) => node.handle_malformed(now, link, rejection),
+            News::Sent => node.handle_sent(now, link),
+            News::Closed(error) => {
+                self.note_failure(node.chain().roster(), link, &error);
+                self.hang_up(link);
+                node.handle_disconnected(now, link);
+            }
+        }
+    }
+
+    /// Hangs up on stations that have been removed from the roster.
+    pub fn follow_roster(&mut self, node: &mut Node, now: Micros) {
+        if Arc::ptr_eq(&self.roster, &node.chain().books().roster) {
+            return;
+        }
+        self.roster = node.chain().books().roster.clone();
+        for (link, _) in self.lines.extract_if(|link, _| self.roster.get(link.peer()).is_none()) {
+            node.handle_disconnected(now, link);
+        }
+    }
+
+    /// Keeps the reason why a dial failed, for whoever asks why the station has no parent.
+    fn note_failure(&self, roster: &Roster, link: Link, error: &io::Error) {
+        let Link::Out(peer) = link else { return };
+        let Some(station) = roster.get(peer) else { return };
+        let (name, address) = (&station.name, station.address.as_deref().unwrap_or("no address"));
+        let mut counts = self.door.shared.counts.lock();
+        if error.kind() == io::ErrorKind::PermissionDenied {
+            counts.turned_away = Some(format!("{name} ({address}) cannot be joined: {error}"));
+        } else {
+            let remedy = remedy(error);
+            counts.unreachable = Some(format!("cannot reach {name} ({address}): {error}{remedy}"));
+        }
+    }
+}

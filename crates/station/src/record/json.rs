@@ -1,0 +1,118 @@
+//! The record as JSON lines. Checkers outside the project rely on these names.
+
+use relaywood_proto::{Entry, StationId, Verdict};
+use serde_json::{Map, Value, json};
+
+use super::{Applied, Fact, Line, Logged};
+
+impl Line {
+    /// The line as one JSON object, given the station whose record it is in.
+    pub fn to_json(&self, station: StationId) -> String {
+        let (event, fields) = describe(&self.fact);
+        let (at_us, fields) = (self.at_us, fields.to_string());
+        // Spliced, so that every line starts with the same three keys.
+        let (comma, rest) = (if fields == "{}" { "" } else { "," }, &fields[1..]);
+        format!(r#"{{"station":{station},"at_us":{at_us},"event":"{event}"{comma}{rest}"#)
+    }
+}
+
+fn describe(fact: &Fact) -> (&'static str, Value) {
+    match fact {
+        Fact::Start { incarnation, run, .. } => {
+            let incarnation = format!("{:08x}", incarnation.0);
+            ("start", json!({ "incarnation": incarnation, "run": run.to_string() }))
+        }
+        Fact::Accepted(update) => ("accepted", logged(update)),
+        Fact::Recovered(update) => ("recovered", logged(update)),
+        Fact::Offered { round, manifest, checksum } => {
+            let mut fields = verdicts(manifest);
+            fields["round"] = json!(round);
+            fields["checksum"] = json!(checksum);
+            ("offered", fields)
+        }
+        Fact::Settled { id, outcome } => {
+            let (round, verdict) = outcome.unzip();
+            let (verdict, age) = verdict.map(name_and_age).unzip();
+            let id = id.to_string();
+            ("settled", json!({ "id": id, "round": round, "verdict": verdict, "age": age }))
+        }
+        Fact::Heard { from, round, manifest } => {
+            let mut fields = verdicts(manifest);
+            fields["round"] = json!(round);
+            fields["from"] = json!(from);
+            ("heard", fields)
+        }
+        Fact::Applied(seal) => ("applied", applied(seal)),
+        Fact::Stepped { round, moved } => ("stepped", json!({ "round": round, "moved": moved })),
+        Fact::Restored { round, from } => ("restored", json!({ "round": round, "from": from })),
+        Fact::Parent { parent, reason } => {
+            ("parent", json!({ "parent": parent, "reason": reason }))
+        }
+        Fact::Leading(leading) => ("leading", json!({ "leading": leading })),
+        Fact::Rejected { peer, reason, count } => {
+            ("rejected", json!({ "peer": peer, "reason": reason, "count": count }))
+        }
+        Fact::Trouble(message) => ("trouble", json!({ "message": message })),
+        Fact::Stop => ("stop", Value::Object(Map::new())),
+    }
+}
+
+fn logged(update: &Logged) -> Value {
+    let Logged { id, fragment, base, grid, checksum, values, len } = update;
+    let mut fields = json!({
+        "id": id.to_string(), "fragment": fragment, "base": base, "grid": grid, "checksum": checksum,
+    });
+    if let Some(values) = values {
+        fields["values"] = json!(values.unpack(*len as usize).ok().map(|vector| vector.0));
+    }
+    fields
+}
+
+fn applied(seal: &Applied) -> Value {
+    let mut fields = json!({
+        "round": seal.round,
+        "fragment": seal.fragment,
+        "stations": seal.stations,
+        "terms": seal.terms,
+        "step": seal.step,
+        "sum": seal.sum.to_string(),
+        "checksum": seal.checksum,
+        "state": seal.state.to_string(),
+        "seal": seal.seal.to_string(),
+        "elapsed_ms": seal.elapsed_ms,
+        "period_us": seal.period_us,
+        "signer": seal.signer,
+        "amendments": seal.amendments,
+    });
+    let mut verdicts = verdicts(&seal.manifest);
+    for key in ["full", "down_weighted", "refused"] {
+        fields[key] = verdicts[key].take();
+    }
+    let limit = seal.terms.map_or(0, |terms| terms.refuse_after);
+    for refusal in fields["refused"].as_array_mut().into_iter().flatten() {
+        refusal["reason"] = json!(format!("older than the limit of {limit} sweeps"));
+    }
+    fields
+}
+
+/// A manifest as three lists. The usual entry is only its id.
+fn verdicts(manifest: &[Entry]) -> Value {
+    let (mut full, mut down_weighted, mut refused) = (Vec::new(), Vec::new(), Vec::new());
+    for Entry { id, verdict } in manifest {
+        let stale = |age| json!({ "id": id.to_string(), "origin": id.origin, "age": age });
+        match verdict {
+            Verdict::Full => full.push(id.to_string()),
+            Verdict::DownWeighted { age } => down_weighted.push(stale(age)),
+            Verdict::Refused { age } => refused.push(stale(age)),
+        }
+    }
+    json!({ "full": full, "down_weighted": down_weighted, "refused": refused })
+}
+
+fn name_and_age(verdict: Verdict) -> (&'static str, Option<u32>) {
+    match verdict {
+        Verdict::Full => ("full", None),
+        Verdict::DownWeighted { age } => ("down_weighted", Some(age)),
+        Verdict::Refused { age } => ("refused", Some(age)),
+    }
+}

@@ -1,0 +1,313 @@
+//! Starting a station, asking it questions, and stopping it.
+
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, mpsc};
+use std::thread::{self, JoinHandle};
+use std::time::Instant;
+
+use parking_lot::Mutex;
+use relaywood_optim::Sample;
+use relaywood_proto::{
+    Event, Genesis, Micros, Node, NodeConfig, Round, StationId, UpdateId, Verdict,
+};
+use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
+
+use crate::disk::State;
+use crate::driver::Driver;
+use crate::net::Traffic;
+use crate::trainer::Work;
+use crate::{Error, Identity, Result, Tap, Tcp, Trainer, Transport};
+
+/// A reader of receipts may fall this far behind.
+const MAX_RECEIPTS: usize = 1 << 16;
+
+/// Sees every event once it is in the record. It runs on the station's thread, so it must be quick.
+pub type Observer = Box<dyn FnMut(&Event) + Send>;
+
+/// What a station needs in order to start.
+pub struct Config {
+    /// The run.
+    pub genesis: Arc<Genesis>,
+    /// The station's key. Its place in the roster is the station's id.
+    pub identity: Identity,
+    /// The folder for the outbox, the council's log and checkpoints.
+    pub state: PathBuf,
+    /// The folder for the [record](crate::record).
+    pub record: PathBuf,
+    /// The run's first weights. Without them, the model is fetched from a neighbour.
+    pub weights: Option<Vec<f32>>,
+    /// Where to listen, if not at the address that the roster gives.
+    pub listen: Option<String>,
+    /// What carries the bytes.
+    pub transport: Arc<dyn Transport>,
+    /// A hand on everything that is sent.
+    pub tap: Option<Box<dyn Tap>>,
+    /// Whether the record keeps the values of accepted updates.
+    pub record_vectors: bool,
+    /// Whether the record keeps every parcel that was heard.
+    pub record_heard: bool,
+    /// A watcher of events.
+    pub observer: Option<Observer>,
+}
+
+impl Config {
+    /// An ordinary station, on TCP.
+    pub fn new(
+        genesis: Arc<Genesis>,
+        identity: Identity,
+        state: PathBuf,
+        record: PathBuf,
+    ) -> Config {
+        Config {
+            genesis,
+            identity,
+            state,
+            record,
+            weights: None,
+            listen: None,
+            transport: Arc::new(Tcp),
+            tap: None,
+            record_vectors: false,
+            record_heard: false,
+            observer: None,
+        }
+    }
+}
+
+/// News of one of this station's own updates.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Receipt {
+    /// It is durable.
+    Accepted(UpdateId),
+    /// It has been sealed.
+    Settled {
+        /// The update.
+        id: UpdateId,
+        /// The round and the verdict, unless this station skipped that seal while catching up.
+        outcome: Option<(Round, Verdict)>,
+    },
+}
+
+/// How a station is doing. Counts are since it started.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    /// The protocol's side.
+    pub node: relaywood_proto::Status,
+    /// Bytes sent, TLS included.
+    pub sent_bytes: u64,
+    /// Bytes received, TLS included.
+    pub received_bytes: u64,
+    /// Gradients submitted.
+    pub steps: u64,
+    /// Updates accepted.
+    pub accepted: u64,
+    /// Messages rejected.
+    pub rejected: u64,
+    /// Why the disk is not taking writes, while that lasts.
+    pub trouble: Option<String>,
+    /// While the station has no parent and does not lead: why its last try to join failed.
+    pub join_failure: Option<String>,
+}
+
+/// What the station's threads leave for each other.
+#[derive(Default)]
+pub(crate) struct Counts {
+    pub steps: u64,
+    pub accepted: u64,
+    pub rejected: u64,
+    /// The trainer's latest measurements, until the node has them.
+    pub sample: Option<Sample>,
+    pub trouble: Option<String>,
+    pub turned_away: Option<String>,
+    pub unreachable: Option<String>,
+    pub subscribers: Vec<mpsc::SyncSender<Receipt>>,
+}
+
+/// What the driver shares with the handles. Whoever needs the node and another lock takes the node
+/// first.
+pub(crate) struct Shared {
+    /// Under a lock, not behind a channel, so that a trainer's step wakes no other thread.
+    pub node: Mutex<Node>,
+    pub work: Vec<Mutex<Work>>,
+    pub counts: Mutex<Counts>,
+    pub traffic: Arc<Traffic>,
+    pub started: Instant,
+    pub stop: Notify,
+    stopped: AtomicBool,
+}
+
+impl Shared {
+    /// The node's clock. Read it while holding the node, so that the node never sees it go back.
+    pub fn now(&self) -> Micros {
+        self.started.elapsed().as_micros() as Micros
+    }
+
+    pub fn check_running(&self) -> Result<()> {
+        if self.stopped.load(Ordering::Acquire) { Err(Error::Stopped) } else { Ok(()) }
+    }
+}
+
+/// A running station. Dropping it stops it.
+pub struct Station {
+    id: StationId,
+    shared: Arc<Shared>,
+    thread: Mutex<Option<JoinHandle<Result<()>>>>,
+}
+
+impl Station {
+    /// Reads the disk, starts listening, and sets about joining the run.
+    pub fn start(mut config: Config) -> Result<Station> {
+        let genesis = config.genesis.clone();
+        let id = genesis.roster.find(&config.identity.public_key());
+        let id = id.ok_or_else(|| Error::NotOnRoster(genesis.name.clone()))?;
+        let mut state = State::lock(&config.state, genesis.digest(), id)?;
+        let layout = genesis.settings.layout;
+        let shared = Arc::new(Shared {
+            node: Mutex::new(restore_node(&mut config, id, &mut state)?),
+            work: layout.fragment_ids().map(|f| Mutex::new(Work::new(layout.len(f)))).collect(),
+            counts: Mutex::default(),
+            traffic: Arc::default(),
+            started: Instant::now(),
+            stop: Notify::new(),
+            stopped: AtomicBool::new(false),
+        });
+
+        let (ready, is_ready) = mpsc::sync_channel(1);
+        let ending = Ending(shared.clone());
+        let run = move || run_driver(config, id, state, ending.share(), ready);
+        let thread = thread::Builder::new().name("station".to_owned()).spawn(run);
+        let thread = Mutex::new(Some(thread.map_err(Error::Threads)?));
+        let station = Station { id, shared, thread };
+        match is_ready.recv() {
+            Ok(()) => Ok(station),
+            Err(_) => Err(station.stop().err().unwrap_or(Error::Stopped)),
+        }
+    }
+
+    /// The station's place in the roster.
+    pub fn id(&self) -> StationId {
+        self.id
+    }
+
+    /// The handle for the training loop.
+    pub fn trainer(&self) -> Trainer {
+        let layout = *self.shared.node.lock().chain().layout();
+        Trainer::new(self.shared.clone(), layout)
+    }
+
+    /// Looks at the node. The station stands still meanwhile, so be quick.
+    pub fn inspect<T>(&self, look: impl FnOnce(&Node) -> T) -> Result<T> {
+        self.shared.check_running()?;
+        Ok(look(&self.shared.node.lock()))
+    }
+
+    /// How the station is doing.
+    pub fn status(&self) -> Result<Status> {
+        let node = self.inspect(Node::status)?;
+        let (counts, traffic) = (self.shared.counts.lock(), &self.shared.traffic);
+        let failure = counts.turned_away.as_ref().or(counts.unreachable.as_ref());
+        Ok(Status {
+            sent_bytes: traffic.sent_bytes.load(Ordering::Relaxed),
+            received_bytes: traffic.received_bytes.load(Ordering::Relaxed),
+            steps: counts.steps,
+            accepted: counts.accepted,
+            rejected: counts.rejected,
+            trouble: counts.trouble.clone(),
+            join_failure: failure.filter(|_| !node.rooted && !node.leading).cloned(),
+            node,
+        })
+    }
+
+    /// The newest sealed round, and the weights as of it. None while a fragment is catching up.
+    pub fn sealed_model(&self) -> Result<Option<(Round, Vec<f32>)>> {
+        let (round, layout, parts) = self.inspect(|node| {
+            let layout = *node.chain().layout();
+            let parts = layout.fragment_ids().map(|fragment| node.params(fragment).cloned());
+            (node.chain().round(), layout, parts.collect::<Option<Vec<_>>>())
+        })?;
+        let Some(parts) = parts else { return Ok(None) };
+        let mut weights = vec![0.0; layout.parameters];
+        for (fragment, params) in layout.fragment_ids().zip(parts) {
+            layout.scatter(fragment, params.weights(), &mut weights);
+        }
+        Ok(Some((round, weights)))
+    }
+
+    /// Receipts for this station's updates, from now on. A reader that falls 65,536 behind is cut
+    /// off, rather than left with a gap. The record has them all.
+    pub fn receipts(&self) -> mpsc::Receiver<Receipt> {
+        let (sender, receiver) = mpsc::sync_channel(MAX_RECEIPTS);
+        self.shared.counts.lock().subscribers.push(sender);
+        receiver
+    }
+
+    /// Writes a checkpoint, waits for the disk, and ends the station's threads.
+    pub fn stop(&self) -> Result<()> {
+        self.shared.stop.notify_one();
+        let mut thread = self.thread.lock();
+        thread.take().map_or(Ok(()), |thread| thread.join().unwrap_or(Err(Error::Stopped)))
+    }
+}
+
+impl Drop for Station {
+    fn drop(&mut self) {
+        if let Err(error) = self.stop() {
+            tracing::error!("the station did not stop cleanly: {error}");
+        }
+    }
+}
+
+/// Tells the handles when the station's thread ends, however it ends.
+struct Ending(Arc<Shared>);
+
+impl Ending {
+    fn share(&self) -> Arc<Shared> {
+        self.0.clone()
+    }
+}
+
+impl Drop for Ending {
+    fn drop(&mut self) {
+        self.0.stopped.store(true, Ordering::Release);
+        self.0.counts.lock().subscribers.clear();
+    }
+}
+
+fn restore_node(config: &mut Config, me: StationId, state: &mut State) -> Result<Node> {
+    let weights = config.weights.take();
+    let node_config = NodeConfig {
+        genesis: config.genesis.clone(),
+        me,
+        seed: rand::random(),
+        keys: Box::new(config.identity.clone()),
+        weights: weights.as_deref(),
+    };
+    let mut failure = None;
+    let mut read =
+        |file| state.read(file).map_err(|error| failure = Some(error)).unwrap_or_default();
+    let node = Node::new(node_config, &mut read, 0);
+    failure.map_or(Ok(()), Err)?;
+    Ok(node?)
+}
+
+fn run_driver(
+    config: Config,
+    me: StationId,
+    state: State,
+    shared: Arc<Shared>,
+    ready: mpsc::SyncSender<()>,
+) -> Result<()> {
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    // Blocking threads only look up host names.
+    let runtime = builder.enable_all().max_blocking_threads(4).build().map_err(Error::Threads)?;
+    let result = runtime.block_on(async {
+        let driver = Driver::new(config, me, state, shared)?;
+        ready.send(()).ok();
+        // A task is woken without a system call. The future given to `block_on` is not.
+        tokio::spawn(driver.run()).await.unwrap_or(Err(Error::Stopped))
+    });
+    runtime.shutdown_background();
+    result
+}

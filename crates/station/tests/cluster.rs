@@ -1,0 +1,173 @@
+//! Stations in one process, with real sockets and real files.
+
+use std::collections::BTreeSet;
+use std::io::Write;
+use std::net::{TcpListener, TcpStream};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use relaywood_proto::{self as proto, Genesis, Roster, Settings, StationId, Trust, UpdateId};
+use relaywood_station::record::{Fact, Reader};
+use relaywood_station::{Config, Error, Identity, Station, prepare_state};
+
+const PARAMETERS: usize = 300;
+
+struct Run {
+    folder: tempfile::TempDir,
+    genesis: Arc<Genesis>,
+}
+
+fn identity(station: u32) -> Identity {
+    Identity::from_seed([station as u8; 32])
+}
+
+impl Run {
+    fn found(stations: u32) -> Run {
+        let ports: Vec<_> = (0..stations).map(|_| TcpListener::bind("127.0.0.1:0")).collect();
+        let entries = (0..).zip(ports).map(|(i, port)| proto::Station {
+            name: format!("station-{i}"),
+            key: identity(i).public_key(),
+            region: i,
+            address: Some(port.unwrap().local_addr().unwrap().to_string()),
+            link_mbit: 100.0,
+            trust: Trust::Full,
+        });
+        let (roster, weights) = (Roster(entries.collect()), [1.0; PARAMETERS]);
+        let settings = Settings::new(&weights, &roster, 0.05, 600.0);
+        let genesis = Genesis::new("test".to_owned(), settings, roster, &weights, |_| true);
+        let run = Run { folder: tempfile::tempdir().unwrap(), genesis: Arc::new(genesis) };
+        for i in 0..stations {
+            prepare_state(&run.config(i).state, &run.genesis, StationId(i)).unwrap();
+        }
+        run
+    }
+
+    fn config(&self, station: u32) -> Config {
+        let folder = |name| self.folder.path().join(format!("{name}-{station}"));
+        let genesis = self.genesis.clone();
+        let mut config = Config::new(genesis, identity(station), folder("state"), folder("record"));
+        config.weights = Some(vec![1.0; PARAMETERS]);
+        config
+    }
+
+    fn start(&self, station: u32) -> Station {
+        Station::start(self.config(station)).unwrap()
+    }
+
+    fn facts(&self, station: u32) -> impl Iterator<Item = Fact> {
+        Reader::open(&self.config(station).record).unwrap().map(|line| line.unwrap().fact)
+    }
+}
+
+fn wait_for<T>(what: &str, mut poll: impl FnMut() -> Option<T>) -> T {
+    let deadline = Instant::now() + Duration::from_secs(60);
+    loop {
+        if let Some(value) = poll() {
+            return value;
+        }
+        assert!(Instant::now() < deadline, "gave up waiting for {what}");
+        std::thread::sleep(Duration::from_millis(10));
+    }
+}
+
+/// Descends |w|² until every station has had `updates` more accepted, and then lets them settle.
+fn train(stations: &[Station], updates: u64) {
+    let accepted = |station: &Station| station.status().unwrap().accepted;
+    let goals: Vec<_> = stations.iter().map(|station| accepted(station) + updates).collect();
+    let mut trainers: Vec<_> = stations.iter().map(|s| (s.trainer(), [0.0; PARAMETERS])).collect();
+    wait_for("updates to be accepted", || {
+        for (trainer, weights) in &mut trainers {
+            if trainer.read(weights).unwrap() {
+                trainer.submit(weights, 1.0).unwrap();
+            }
+        }
+        stations.iter().zip(&goals).all(|(station, goal)| accepted(station) >= *goal).then_some(())
+    });
+}
+
+fn accepted_ids(facts: impl Iterator<Item = Fact>) -> impl Iterator<Item = UpdateId> {
+    facts.filter_map(|fact| if let Fact::Accepted(update) = fact { Some(update.id) } else { None })
+}
+
+#[test]
+fn stations_train_one_model_through_a_restart_and_their_records_agree() {
+    let run = Run::found(5);
+    let mut stations: Vec<_> = (0..5).map(|i| run.start(i)).collect();
+    train(&stations, 10);
+    stations[4].stop().unwrap();
+    stations[4] = run.start(4);
+    train(&stations, 10);
+
+    let accepted: BTreeSet<_> = (0..5).flat_map(|i| accepted_ids(run.facts(i))).collect();
+    assert!(accepted.len() >= 100);
+    let applied = wait_for("every accepted update to be applied", || {
+        let seals =
+            run.facts(0).filter_map(|f| if let Fact::Applied(a) = f { Some(a) } else { None });
+        let applied: Vec<_> = seals.flat_map(|seal| seal.manifest).map(|entry| entry.id).collect();
+        accepted.iter().all(|id| applied.contains(id)).then_some(applied)
+    });
+    assert_eq!(applied.iter().collect::<BTreeSet<_>>().len(), applied.len());
+
+    let (ours, theirs) = wait_for("two stations at one round", || {
+        let models = (stations[0].sealed_model().unwrap()?, stations[4].sealed_model().unwrap()?);
+        (models.0.0 == models.1.0).then_some(models)
+    });
+    assert_eq!(ours, theirs);
+    assert!(ours.1.iter().all(|weight| weight.abs() < 1.0));
+
+    for line in Reader::open(&run.config(4).record).unwrap() {
+        let json: serde_json::Value =
+            serde_json::from_str(&line.unwrap().to_json(StationId(4))).unwrap();
+        assert_eq!(json["station"], 4);
+    }
+}
+
+#[test]
+fn a_gradient_that_is_not_finite_is_refused_whole() {
+    let run = Run::found(1);
+    let station = run.start(0);
+    let (mut trainer, mut weights) = (station.trainer(), [0.0; PARAMETERS]);
+    assert!(matches!(trainer.submit(&weights, 1.0), Err(Error::NoModel)));
+    wait_for("the model", || trainer.read(&mut weights).unwrap().then_some(()));
+    weights[PARAMETERS - 1] = f32::INFINITY;
+    assert!(matches!(trainer.submit(&weights, 1.0), Err(Error::NotFinite)));
+    assert!(matches!(trainer.submit(&weights[1..], 1.0), Err(Error::WrongLength { .. })));
+    assert_eq!(station.status().unwrap().steps, 0);
+
+    station.stop().unwrap();
+    assert!(matches!(trainer.read(&mut weights), Err(Error::Stopped)));
+}
+
+#[test]
+fn a_station_of_another_run_is_told_so() {
+    let run = Run::found(3);
+    let _others = [run.start(0), run.start(1)];
+    let mut config = run.config(2);
+    config.genesis = Arc::new(Genesis { name: "other".to_owned(), ..(*run.genesis).clone() });
+    config.state = run.folder.path().join("other");
+    let stranger = Station::start(config).unwrap();
+    let reason = wait_for("a refusal", || stranger.status().unwrap().join_failure);
+    assert!(reason.contains("you are in run"), "{reason}");
+}
+
+#[test]
+fn idle_and_babbling_strangers_do_not_keep_stations_out() {
+    let run = Run::found(3);
+    let first = run.start(0);
+    let address = run.genesis.roster.0[0].address.as_deref().unwrap();
+    let mut strangers: Vec<_> = (0..300).map(|_| TcpStream::connect(address).unwrap()).collect();
+    strangers[0].write_all(&[0xff; 1000]).unwrap();
+    train(&[first, run.start(1), run.start(2)], 3);
+}
+
+#[test]
+fn a_folder_or_a_port_in_use_is_named() {
+    let run = Run::found(2);
+    let _first = run.start(0);
+    assert!(matches!(Station::start(run.config(0)), Err(Error::Locked(_))));
+
+    let mut config = run.config(1);
+    config.listen.clone_from(&run.genesis.roster.0[0].address);
+    let error = Station::start(config).err().unwrap().to_string();
+    assert!(error.contains("whatever uses that port"), "{error}");
+}

@@ -79,6 +79,13 @@ impl Dataset {
         save_tensors(path, &[x, y])
     }
 
+    /// The rows as bytes, for hashing.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let labels = [self.rows()].into_iter().chain(self.y.iter().copied());
+        let labels = labels.flat_map(|label| (label as u64).to_le_bytes());
+        labels.chain(self.x.iter().flat_map(|value| value.to_le_bytes())).collect()
+    }
+
     /// The number of rows.
     pub fn rows(&self) -> usize {
         self.y.len()
@@ -133,6 +140,26 @@ pub(crate) fn save_tensors(path: &Path, tensors: &[Tensor]) -> Result<(), DataEr
         .and_then(|views| safetensors::serialize(views, None))
         .map_err(|error| DataError::new(path, error))?;
     fs::write(path, bytes).map_err(|error| DataError::new(path, error))
+}
+
+/// Joins a file's f32 tensors, given by name and number of dimensions, into `len` values.
+pub(crate) fn load_floats(
+    path: &Path,
+    names: impl Iterator<Item = (String, usize)>,
+    len: usize,
+) -> Result<Vec<f32>, DataError> {
+    let bytes = fs::read(path).map_err(|error| DataError::new(path, error))?;
+    let file = SafeTensors::deserialize(&bytes).map_err(|error| DataError::new(path, error))?;
+    let mut values = Vec::with_capacity(len);
+    for (name, dimensions) in names {
+        let view = tensor(&file, &name, Dtype::F32, dimensions);
+        let data = view.map_err(|problem| DataError::new(path, problem))?.data();
+        values.extend(data.as_chunks().0.iter().map(|&bytes| f32::from_le_bytes(bytes)));
+    }
+    if values.len() != len {
+        return Err(DataError::new(path, format!("it has {} values, not {len}", values.len())));
+    }
+    Ok(values)
 }
 
 /// Every station's rows, and the test set. Every station counts equally, whatever its size.

@@ -7,7 +7,7 @@ use ndarray::{Array2, ArrayView2, ArrayViewMut2, Axis};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use crate::data::{Tensor, save_tensors};
+use crate::data::{Tensor, load_floats, save_tensors};
 use crate::{DataError, Dataset};
 
 /// Rows evaluated at once, few enough to stay in the cache.
@@ -151,6 +151,13 @@ impl Mlp {
             ]
         });
         save_tensors(path, &tensors.collect::<Vec<_>>())
+    }
+
+    /// Reads the file that [`Self::export`] writes.
+    pub fn import(&self, path: &Path) -> Result<Vec<f32>, DataError> {
+        let names = (0..self.layers.len())
+            .flat_map(|k| [(format!("layers.{k}.weight"), 2), (format!("layers.{k}.bias"), 1)]);
+        load_floats(path, names, self.parameters())
     }
 }
 

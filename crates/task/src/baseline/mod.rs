@@ -16,6 +16,15 @@ pub use synchronous::{synchronous, synchronous_at};
 
 use crate::{Dataset, Mlp, Task, Trainer};
 
+/// The code that decides a baseline's result. Hash it into the key of any cache of results.
+pub const SOURCE: [&str; 5] = [
+    include_str!("../mlp.rs"),
+    include_str!("mod.rs"),
+    include_str!("gossip.rs"),
+    include_str!("relay_sgd.rs"),
+    include_str!("synchronous.rs"),
+];
+
 const MOMENTUM: f32 = 0.9;
 const WARM_UP_SHARE: f32 = 0.05;
 const CURVE_POINTS: usize = 50;

@@ -1,0 +1,98 @@
+//! A partly trusted station that lies. Its node is honest, and its parcels are changed on the way out.
+
+use std::sync::Arc;
+
+use rand::Rng;
+use rand::seq::IteratorRandom;
+use relaywood_proto::{
+    EdgeId, Entry, Link, Message, Micros, Parcel, SECOND, StationId, Vector, Verdict,
+};
+
+use crate::World;
+use crate::network::End;
+
+/// How a station lies, from the start of the run to its end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Attack {
+    /// Its values are far over the cap.
+    Inflate,
+    /// It names another station's update that is waiting, instead of its own.
+    Forge,
+    /// It names one of its updates again: one that is sealed, or that it has only just offered.
+    Repeat,
+    /// It has two parents, and gives each of them every parcel.
+    TwoParents,
+}
+
+/// What the liar remembers.
+#[derive(Default)]
+pub(crate) struct Plot {
+    offered: Vec<Arc<[Entry]>>,
+    /// The connection to the second parent, the edge that it copies, and when to attach.
+    shadow: Option<(End, EdgeId, Option<Micros>)>,
+}
+
+impl World {
+    /// Changes a message that `me` is about to send, if `me` is the liar.
+    pub(crate) fn tamper(&mut self, me: StationId, link: Link, message: &mut Message) {
+        let Some((_, attack)) = self.scenario.liar.filter(|(liar, _)| *liar == me) else { return };
+        if attack == Attack::TwoParents {
+            return self.copy_to_second_parent(me, link.peer(), message);
+        }
+        let Message::Parcel(parcel) = message else { return };
+        self.plot.offered.push(parcel.manifest.clone());
+        if self.dice.random() {
+            return;
+        }
+        match attack {
+            Attack::Inflate => {
+                let len = self.record.layout.len(self.record.layout.fragment_of(parcel.round));
+                let sum = Vector(vec![1 << 24; len]);
+                (parcel.checksum, parcel.sum) = (sum.checksum(), sum.pack());
+            }
+            Attack::Forge => {
+                let victims = self.record.owed().filter(|victim| victim.update.id.origin != me);
+                if let Some(victim) = victims.choose(&mut self.dice) {
+                    parcel.manifest =
+                        [Entry { id: victim.update.id, verdict: Verdict::Full }].into();
+                }
+            }
+            _ => {
+                let recent = self.plot.offered.iter().rev().take(6).choose(&mut self.dice);
+                parcel.manifest = recent.unwrap_or(&parcel.manifest).clone();
+            }
+        }
+    }
+
+    fn copy_to_second_parent(&mut self, me: StationId, parent: StationId, message: &Message) {
+        let now = self.now();
+        let edge = match message {
+            Message::Parcel(Parcel { edge, .. }) => *edge,
+            Message::Ping(ping) => match ping.tie {
+                Some((edge, _)) => edge,
+                None => return,
+            },
+            _ => return,
+        };
+        match self.plot.shadow {
+            Some((end, copied, None)) if copied == edge => {
+                self.network.send(&mut self.agenda, end, message.clone(), 100);
+            }
+            Some((end, copied, Some(attach_at))) if copied == edge => {
+                if let Some(node) = self.node(me).filter(|_| attach_at <= now) {
+                    let attach = Message::Attach { edge, round: node.chain().round() };
+                    self.network.send(&mut self.agenda, end, attach, 100);
+                    self.plot.shadow = Some((end, edge, None));
+                }
+            }
+            old => {
+                old.inspect(|(end, ..)| self.network.close(&mut self.agenda, *end, false));
+                let others =
+                    self.ids().filter(|id| *id != parent && self.genesis.roster.may_relay(*id));
+                self.plot.shadow = others.choose(&mut self.dice).map(|second| {
+                    (self.network.dial(&mut self.agenda, me, second), edge, Some(now + SECOND / 2))
+                });
+            }
+        }
+    }
+}

@@ -1,0 +1,58 @@
+//! Messages, queues and files stay within bounds that do not grow with the length of the run.
+
+use relaywood_proto::{File, Message, StationId};
+
+use super::{Checked, Checker, require};
+use crate::{Happening, Record, Scenario};
+
+const PROMISE: &str = "bounded";
+/// The most messages under way on a connection, or writes to a file.
+const MAX_BACKLOG: usize = 1024;
+/// The most updates or seals in a file.
+const MAX_RECORDS: usize = 4096;
+
+pub struct Bounded {
+    message_bytes: usize,
+    update_bytes: usize,
+    books_bytes: usize,
+    seal_bytes: usize,
+}
+
+impl Bounded {
+    pub fn new(scenario: &Scenario) -> Bounded {
+        let (layout, stations) = (&scenario.settings.layout, scenario.machines.len());
+        let vector_bytes = 8 * layout.parameters;
+        Bounded {
+            message_bytes: Message::max_len(layout, stations),
+            update_bytes: 64 + vector_bytes,
+            books_bytes: 2048 + 512 * stations,
+            seal_bytes: 400 + vector_bytes + 2 * stations,
+        }
+    }
+}
+
+impl Checker for Bounded {
+    fn see(&mut self, _: &Record, station: StationId, what: &Happening) -> Checked {
+        match *what {
+            Happening::Sent { link, bytes, backlog, .. } => {
+                require!(
+                    bytes <= self.message_bytes,
+                    "station {station} sent {bytes} bytes at once"
+                );
+                require!(backlog <= MAX_BACKLOG, "station {station} floods {link:?}");
+            }
+            Happening::Wrote { file, bytes, backlog } => {
+                let limit = match file {
+                    File::Outbox => MAX_RECORDS * self.update_bytes,
+                    File::Council => MAX_RECORDS * self.seal_bytes + self.books_bytes,
+                    File::Books => self.books_bytes,
+                    File::Fragment(_) => 2 * self.update_bytes,
+                };
+                require!(bytes <= limit, "station {station}'s {file:?} holds {bytes} bytes");
+                require!(backlog <= MAX_BACKLOG, "station {station} floods its {file:?}");
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,75 @@
+//! An accepted update is in exactly one seal, unless its only copy was destroyed first.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use relaywood_proto::{Event, FragmentId, Round, StationId, Update, UpdateId, Vector};
+
+use super::{Checked, Checker, require};
+use crate::{Happening, Record};
+
+const PROMISE: &str = "exactly once";
+
+#[derive(Default)]
+pub struct ExactlyOnce {
+    /// What each trainer has handed over, and its node has not accepted yet.
+    cuts: BTreeMap<StationId, VecDeque<(FragmentId, Round, Vec<i32>)>>,
+    ids: BTreeSet<UpdateId>,
+}
+
+impl ExactlyOnce {
+    /// An accepted update has a new id, and is the trainer's next piece of work, unchanged.
+    fn accept(&mut self, station: StationId, update: &Update) -> Checked {
+        let id = update.id;
+        require!(
+            id.origin == station && self.ids.insert(id),
+            "station {station} reused the id {id}"
+        );
+        let cut = self.cuts.entry(station).or_default().pop_front();
+        let same = cut.is_some_and(|(fragment, base, values)| {
+            (fragment, base) == (update.fragment, update.base)
+                && update.values.unpack(values.len()) == Ok(Vector(values))
+        });
+        require!(same, "{id} is not what the trainer handed over");
+        Ok(())
+    }
+}
+
+impl Checker for ExactlyOnce {
+    fn see(&mut self, record: &Record, station: StationId, what: &Happening) -> Checked {
+        match *what {
+            Happening::Started => drop(self.cuts.remove(&station)),
+            Happening::Cut(fragment, base, values) => {
+                self.cuts.entry(station).or_default().push_back((fragment, base, values.to_vec()));
+            }
+            Happening::Event(Event::Accepted(update)) => self.accept(station, update)?,
+            Happening::Event(Event::Recovered(update)) => {
+                let id = update.id;
+                require!(record.updates[&id].update == *update, "{id} changed on the disk");
+            }
+            Happening::Event(Event::Settled { id, outcome, .. }) => {
+                let fate = record.updates.get(id).and_then(|accepted| accepted.fate);
+                require!(fate.is_some(), "{id} was let go before any seal named it");
+                require!(
+                    outcome.is_none() || *outcome == fate,
+                    "{id}: {outcome:?} is not {fate:?}"
+                );
+            }
+            _ => {}
+        }
+        let Some(sealed) = record.fresh_seal() else { return Ok(()) };
+        let round = sealed.seal.round;
+        require!(sealed.manifest.is_sorted_by(|a, b| a.id < b.id), "round {round} repeats an id");
+        for id in sealed.manifest.iter().map(|entry| entry.id) {
+            let first = record.updates.get(&id).and_then(|accepted| accepted.fate);
+            require!(first.is_some(), "round {round} names {id}, which nobody had accepted");
+            require!(first.is_some_and(|f| f.0 == round), "{id} is in round {round} and {first:?}");
+        }
+        Ok(())
+    }
+
+    fn finish(&mut self, record: &Record) -> Checked {
+        let lost = record.owed().next().map(|accepted| accepted.update.id);
+        require!(lost.is_none(), "{lost:?} is in no seal");
+        Ok(())
+    }
+}

@@ -1,0 +1,57 @@
+//! No round moves the weights further than the norm bound, momentum included.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use relaywood_optim::Params;
+use relaywood_proto::{FragmentId, Node, Round, StationId};
+
+use super::{Checked, Checker, require};
+use crate::{Happening, Record, Scenario};
+
+const PROMISE: &str = "norm bound";
+
+pub struct NormBound {
+    bound: f64,
+    /// Each station's fragments when it was last looked at, and their rounds.
+    seen: BTreeMap<(StationId, FragmentId), (Round, Arc<Params>)>,
+}
+
+impl NormBound {
+    pub fn new(scenario: &Scenario) -> NormBound {
+        NormBound { bound: f64::from(scenario.settings.norm_bound), seen: BTreeMap::new() }
+    }
+}
+
+impl Checker for NormBound {
+    fn see(&mut self, _: &Record, station: StationId, what: &Happening) -> Checked {
+        if let Happening::Started = what {
+            self.seen.retain(|(owner, _), _| *owner != station);
+        }
+        Ok(())
+    }
+
+    fn inspect(&mut self, record: &Record, station: StationId, node: &Node) -> Checked {
+        for fragment in record.layout.fragment_ids() {
+            let Some(params) = node.params(fragment) else { continue };
+            let round = node.chain().books().marks[fragment.index()].round;
+            let seen =
+                self.seen.entry((station, fragment)).or_insert_with(|| (round, params.clone()));
+            if Arc::ptr_eq(&seen.1, params) {
+                continue;
+            }
+            let (then, before) = std::mem::replace(seen, (round, params.clone()));
+            let steps = round.since(then).div_ceil(record.layout.fragments.into()) as f64;
+            let moved = length(params.weights().iter().zip(before.weights()).map(|(a, b)| a - b));
+            // Storing a weight rounds it, by up to half its last digit.
+            let rounding = length(params.weights().iter().copied()) * f64::from(f32::EPSILON);
+            let within = steps == 0.0 || moved <= steps * (self.bound + rounding);
+            require!(within, "rounds {then} to {round} moved station {station} by {moved}");
+        }
+        Ok(())
+    }
+}
+
+fn length(values: impl Iterator<Item = f32>) -> f64 {
+    values.map(|value| f64::from(value).powi(2)).sum::<f64>().sqrt()
+}

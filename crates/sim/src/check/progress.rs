@@ -1,0 +1,98 @@
+//! Once the faults end the cluster recovers, nobody starves, and everything drains.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use relaywood_proto::{Event, Micros, Round, StationId, UpdateId};
+
+use super::{Checked, Checker, require};
+use crate::{Happening, Phase, Record, World};
+
+const PROMISE: &str = "progress";
+
+/// Every station that runs has had a verdict on an update that it accepted after `since`.
+pub fn serves_everyone(world: &World, since: Micros) -> Checked {
+    let record = world.record();
+    let recent = record.seals.iter().rev().take_while(|sealed| sealed.at > since);
+    let ids = recent.flat_map(|sealed| sealed.manifest.iter().map(|entry| entry.id));
+    let served: BTreeSet<_> =
+        ids.filter(|id| record.updates[id].at > since).map(|id| id.origin).collect();
+    let stalled = record.seals.last().is_none_or(|sealed| sealed.at + 10_000_000 < world.now());
+    require!(!stalled, "nothing is sealed after round {}", record.round());
+    let starved: Vec<_> = world
+        .honest_nodes()
+        .map(|(id, _)| id.0)
+        .filter(|id| !served.contains(&StationId(*id)))
+        .collect();
+    require!(starved.is_empty(), "stations {starved:?} starve");
+    Ok(())
+}
+
+/// Every update that was accepted by `time`, and still exists, has had its verdict.
+pub fn has_drained(world: &World, time: Micros) -> Checked {
+    let owed = world.record().owed().find(|accepted| accepted.at <= time);
+    require!(
+        owed.is_none(),
+        "{} waits for ever",
+        owed.map_or(String::new(), |a| a.update.id.to_string())
+    );
+    Ok(())
+}
+
+/// Every member of the council that runs can vote again.
+pub fn has_whole_council(world: &World) -> Checked {
+    for &member in world.record().council() {
+        let voting = world.node(member).is_none_or(|node| node.status().voting);
+        require!(voting, "member {member} never rejoins");
+    }
+    Ok(())
+}
+
+pub fn has_sealed(world: &World, round: Round) -> Checked {
+    require!(world.record().round() >= round, "sealing stops at round {}", world.record().round());
+    Ok(())
+}
+
+/// Every station that runs holds the whole model as of `round` or later.
+pub fn has_spread(world: &World, round: Round) -> Checked {
+    for (id, node) in world.honest_nodes() {
+        let whole = world.record().layout.fragment_ids().all(|f| node.params(f).is_some());
+        require!(whole && node.chain().round() >= round, "station {id} never catches up");
+    }
+    Ok(())
+}
+
+/// In the steady phase most of each station's offers are sealed in the round that they were made to.
+#[derive(Default)]
+pub struct Smooth {
+    /// Each offer, by one of its updates.
+    offers: BTreeMap<StationId, Vec<(UpdateId, Round)>>,
+}
+
+impl Checker for Smooth {
+    fn see(&mut self, record: &Record, station: StationId, what: &Happening) -> Checked {
+        if let Happening::Event(Event::Offered { round, manifest, .. }) = what
+            && record.phase == Phase::Steady
+            && !record.is_liar(station)
+        {
+            self.offers
+                .entry(station)
+                .or_default()
+                .extend(manifest.first().map(|e| (e.id, *round)));
+        }
+        Ok(())
+    }
+
+    fn finish(&mut self, record: &Record) -> Checked {
+        for (station, offers) in &self.offers {
+            let missed = |(id, round): &&(UpdateId, Round)| {
+                record.updates[id].fate.is_none_or(|(sealed_in, _)| sealed_in != *round)
+            };
+            let (missed, made) = (offers.iter().filter(missed).count(), offers.len());
+            require!(
+                made < 10 || 4 * missed <= 3 * made,
+                "{station} missed {missed} of {made} rounds"
+            );
+        }
+        Ok(())
+    }
+}

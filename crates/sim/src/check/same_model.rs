@@ -1,0 +1,147 @@
+//! Every station follows the same seals, and holds the model that the accepted values add up to.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use relaywood_optim::Params;
+use relaywood_proto::{
+    Digest, Entry, Event, Message, Node, Parcel, Round, StationId, Terms, Update, Vector, Verdict,
+};
+
+use super::{Checked, Checker, require};
+use crate::record::Sealed;
+use crate::{Happening, Record, Scenario};
+
+const PROMISE: &str = "same model";
+
+pub struct SameModel {
+    stations: u32,
+    /// Each fragment's state after each of its rounds, replayed from what the origins accepted.
+    replay: Vec<Vec<Params>>,
+    /// The round that each station has said it is at.
+    reached: Vec<Round>,
+    /// The parcels that a liar has sent to each round.
+    lies: BTreeMap<Round, Vec<Parcel>>,
+}
+
+impl SameModel {
+    pub fn new(scenario: &Scenario) -> SameModel {
+        let (layout, weights) = (scenario.settings.layout, scenario.weights());
+        let first = |fragment| {
+            let mut part = Vec::new();
+            layout.gather(fragment, &weights, &mut part);
+            vec![Params::new(part)]
+        };
+        let stations = scenario.machines.len();
+        let replay = layout.fragment_ids().map(first).collect();
+        SameModel {
+            stations: stations as u32,
+            replay,
+            reached: vec![Round(0); stations],
+            lies: BTreeMap::new(),
+        }
+    }
+
+    fn replay(&mut self, record: &Record, Sealed { seal, manifest, .. }: &Sealed) -> Checked {
+        let (round, fragment) = (seal.round, record.layout.fragment_of(seal.round));
+        let mut sum = Vector::zeros(record.layout.len(fragment));
+        require!(seal.stations == self.stations, "round {round} divides by {}", seal.stations);
+        // What a liar logged is no guide to what it sent.
+        let mut named = BTreeSet::new();
+        for parcel in self.lies.remove(&round).unwrap_or_default() {
+            let own = |entry: &Entry| record.is_liar(entry.id.origin) && manifest.contains(entry);
+            let len = sum.0.len();
+            let values = parcel.sum.unpack(len).ok().filter(|_| parcel.manifest.iter().all(own));
+            let lawful = |values: &Vector| {
+                seal.terms.is_some_and(|terms| values.norm() <= terms.cap_steps(self.stations))
+            };
+            if let Some(values) = values.filter(lawful)
+                && parcel.manifest.iter().all(|entry| named.insert(entry.id))
+            {
+                sum.add(&values);
+            }
+        }
+        for entry in manifest.iter().filter(|entry| !named.contains(&entry.id)) {
+            let update = &record.updates[&entry.id].update;
+            require!(update.fragment == fragment, "{} went to the wrong fragment", entry.id);
+            let share =
+                seal.terms.and_then(|t| contribution(update, entry.verdict, t, sum.0.len()));
+            require!(share.is_some(), "round {round} gives {} no value", entry.id);
+            share.inspect(|share| sum.add(share));
+        }
+        require!(sum.digest() == seal.sum, "round {round}'s sum is not that of its updates");
+        require!(sum.checksum() == seal.checksum, "round {round}'s checksum is wrong");
+        let idle = sum.0.iter().all(|value| *value == 0);
+        require!(idle || seal.step.is_some(), "round {round} takes no step with its sum");
+
+        let states = &mut self.replay[fragment.index()];
+        let before = &states[states.len() - 1];
+        let unit = seal.terms.map_or(0.0, |terms| terms.scale.grid / self.stations as f32);
+        let after = seal.step.map_or(before.clone(), |step| before.stepped(&step, &sum.0, unit));
+        require!(
+            Digest::of_params(&after) == seal.state,
+            "round {round}'s state is not the replay's"
+        );
+        states.push(after);
+        Ok(())
+    }
+}
+
+/// What an update adds to a round's sum, by the rule as the docs give it.
+fn contribution(update: &Update, verdict: Verdict, terms: Terms, len: usize) -> Option<Vector> {
+    let weight = match verdict {
+        Verdict::Full => 1.0,
+        Verdict::DownWeighted { age } => {
+            (f64::from(terms.staleness_bound) / f64::from(age)).powi(2)
+        }
+        Verdict::Refused { .. } => 0.0,
+    };
+    let factor = weight * (f64::from(update.grid) / f64::from(terms.scale.grid));
+    let seed = u64::from(update.id.incarnation.0) << 32 | u64::from(update.id.sequence);
+    let values = update.values.unpack(len).ok()?;
+    Some(if factor == 1.0 { values } else { values.scaled(factor, seed) })
+}
+
+impl Checker for SameModel {
+    fn see(&mut self, record: &Record, station: StationId, what: &Happening) -> Checked {
+        let reached = &mut self.reached[station.index()];
+        match what {
+            Happening::Started => *reached = Round(0),
+            Happening::Event(Event::Restored { round, .. }) => {
+                require!(
+                    *round <= record.round(),
+                    "station {station} is at the unsealed round {round}"
+                );
+                require!(*round >= *reached, "station {station} went back to round {round}");
+                *reached = *round;
+            }
+            Happening::Event(Event::Applied { seal, manifest, .. }) => {
+                let round = seal.round;
+                require!(
+                    round == *reached + 1,
+                    "station {station} applied {round} after {reached}"
+                );
+                *reached = round;
+                let same = |first: &Sealed| first.seal == *seal && first.manifest == *manifest;
+                require!(record.sealed(round).is_some_and(same), "round {round} has two seals");
+            }
+            Happening::Sent { message: Message::Parcel(parcel), .. } if record.is_liar(station) => {
+                self.lies.entry(parcel.round).or_default().push(parcel.clone());
+            }
+            _ => {}
+        }
+        record.fresh_seal().map_or(Ok(()), |sealed| self.replay(record, sealed))
+    }
+
+    fn inspect(&mut self, record: &Record, station: StationId, node: &Node) -> Checked {
+        let (round, said) = (node.chain().round(), self.reached[station.index()]);
+        require!(round == said, "station {station} is at round {round}, and has told of {said}");
+        let fragments = u64::from(record.layout.fragments);
+        for fragment in record.layout.fragment_ids() {
+            let steps = (round.0 + fragments - 1 - u64::from(fragment.0)) / fragments;
+            let expected = &self.replay[fragment.index()][steps as usize];
+            let right = node.params(fragment).is_none_or(|params| **params == *expected);
+            require!(right, "station {station} has the wrong {fragment:?} at round {round}");
+        }
+        Ok(())
+    }
+}

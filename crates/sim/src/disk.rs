@@ -1,0 +1,96 @@
+//! A disk that keeps no more of its promises than a real one.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use rand::Rng;
+use relaywood_proto::{File, Micros, Ticket, Write};
+
+use crate::Dice;
+
+type Files = BTreeMap<File, Vec<Bytes>>;
+
+#[derive(Default)]
+pub(crate) struct Disk {
+    durable: Files,
+    /// Writes that a crash may lose, each with the time at which it will be synced.
+    unsynced: BTreeMap<File, VecDeque<(Micros, Ticket, Write)>>,
+    copies: Vec<(Micros, Files)>,
+    /// No write that is begun before this time is synced before it.
+    pub stalled_until: Micros,
+    /// A full disk syncs nothing more, until its station is restarted.
+    pub full: bool,
+}
+
+impl Disk {
+    /// A disk that already holds `writes`.
+    pub fn with(writes: Vec<Write>) -> Disk {
+        let mut disk = Disk::default();
+        writes.into_iter().for_each(|write| apply(&mut disk.durable, write));
+        disk
+    }
+
+    pub fn read(&self, file: File) -> Vec<Bytes> {
+        self.durable.get(&file).cloned().unwrap_or_default()
+    }
+
+    /// Begins a write, and says when it will be synced. Files do not wait for each other.
+    pub fn begin(&mut self, earliest: Micros, ticket: Ticket, write: Write) -> Micros {
+        let queue = self.unsynced.entry(write.file).or_default();
+        let at = earliest.max(self.stalled_until).max(queue.back().map_or(0, |last| last.0));
+        queue.push_back((at, ticket, write));
+        at
+    }
+
+    /// Makes the oldest unsynced write to `file` durable.
+    pub fn sync(&mut self, file: File) -> Option<Ticket> {
+        let (_, ticket, write) =
+            self.unsynced.get_mut(&file).filter(|_| !self.full)?.pop_front()?;
+        apply(&mut self.durable, write);
+        Some(ticket)
+    }
+
+    /// The bytes that `file` holds, and the writes to it that wait.
+    pub fn usage(&self, file: File) -> (usize, usize) {
+        let bytes = self.durable.get(&file).map_or(0, |file| file.iter().map(Bytes::len).sum());
+        (bytes, self.unsynced.get(&file).map_or(0, VecDeque::len))
+    }
+
+    /// Keeps some first part of each file's unsynced writes, and loses the rest.
+    pub fn crash(&mut self, dice: &mut Dice) {
+        for (_, queue) in std::mem::take(&mut self.unsynced) {
+            let kept = if self.full { 0 } else { dice.random_range(0..=queue.len()) };
+            let mut writes = queue.into_iter().map(|(_, _, write)| write);
+            writes.by_ref().take(kept).for_each(|write| apply(&mut self.durable, write));
+            if let Some(mut torn) = writes.next().filter(|write| !write.replace) {
+                torn.records.truncate(dice.random_range(0..torn.records.len().max(1)));
+                apply(&mut self.durable, torn);
+            }
+        }
+        self.full = false;
+    }
+
+    pub fn take_copy(&mut self, now: Micros) {
+        self.copies.push((now, self.durable.clone()));
+    }
+
+    /// Goes back to the last copy made by `time`, or else to the first. Says when it was made.
+    pub fn roll_back(&mut self, time: Micros) -> Micros {
+        let copy = self.copies.iter().rfind(|(at, _)| *at <= time).or(self.copies.first());
+        let (at, files) = copy.cloned().unwrap_or_default();
+        self.durable = files;
+        at
+    }
+
+    pub fn wipe(&mut self) {
+        self.durable.clear();
+    }
+}
+
+fn apply(files: &mut Files, write: Write) {
+    let records = files.entry(write.file).or_default();
+    if write.replace {
+        records.clear();
+    }
+    records.extend(write.records);
+}

@@ -1,0 +1,141 @@
+//! What can be seen of a run from outside the nodes. Checkers and traces both read this.
+
+use std::fmt;
+
+use relaywood_proto::{
+    Entry, Event, File, FragmentId, Link, Message, Micros, Remainder, Round, Verdict,
+};
+
+use crate::Harm;
+
+/// The parts of a run, in order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Phase {
+    /// Faults strike.
+    Storm,
+    /// They have ended, and the cluster repairs itself.
+    Recovery,
+    /// It has recovered, and must now run smoothly.
+    Steady,
+    /// The trainers have stopped, and what they left must be sealed.
+    Drain,
+}
+
+/// Something that happened at one station.
+#[derive(Clone, Copy, Debug)]
+pub enum Happening<'a> {
+    /// It was started.
+    Started,
+    /// A fault struck it, to last until then.
+    Struck(Harm, Micros),
+    /// Its disk lost everything that was written from this time on.
+    DiskLost(Micros),
+    /// Its trainer handed over an update's fragment, base and values.
+    Cut(FragmentId, Round, &'a [i32]),
+    /// Its node reported something.
+    Event(&'a Event),
+    /// One of its connections opened, or closed.
+    Linked(Link, bool),
+    /// It sent a message.
+    Sent {
+        /// The connection.
+        link: Link,
+        /// The message.
+        message: &'a Message,
+        /// The message's size.
+        bytes: usize,
+        /// The earlier messages on that connection that have not arrived.
+        backlog: usize,
+    },
+    /// It was handed a message.
+    Received(Link, &'a Message),
+    /// It began a write.
+    Wrote {
+        /// The file.
+        file: File,
+        /// The file's durable size.
+        bytes: usize,
+        /// The writes to it that are not synced yet.
+        backlog: usize,
+    },
+}
+
+impl Happening<'_> {
+    /// Whether this is traffic to the network or the disk, of which there is a great deal.
+    pub fn is_traffic(&self) -> bool {
+        matches!(self, Happening::Sent { .. } | Happening::Received(..) | Happening::Wrote { .. })
+    }
+}
+
+impl fmt::Display for Happening<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Happening::Cut(fragment, base, _) => {
+                write!(f, "Cut fragment {} base {base}", fragment.0)
+            }
+            Happening::Event(event) => write_event(f, event),
+            Happening::Linked(link, true) => write!(f, "Connected {}", name(*link)),
+            Happening::Linked(link, false) => write!(f, "Disconnected {}", name(*link)),
+            Happening::Sent { link, message, .. } => {
+                write!(f, "  -> {} ", name(*link)).and_then(|()| write_message(f, message))
+            }
+            Happening::Received(link, message) => {
+                write!(f, "  <- {} ", name(*link)).and_then(|()| write_message(f, message))
+            }
+            other => write!(f, "{other:?}"),
+        }
+    }
+}
+
+fn name(link: Link) -> String {
+    match link {
+        Link::Out(peer) => format!("out:{peer}"),
+        Link::In(peer) => format!("in:{peer}"),
+    }
+}
+
+fn list(manifest: &[Entry]) -> String {
+    let show = |entry: &Entry| match entry.verdict {
+        Verdict::Full => entry.id.to_string(),
+        verdict => format!("{} {verdict:?}", entry.id),
+    };
+    format!("[{}]", manifest.iter().map(show).collect::<Vec<_>>().join(", "))
+}
+
+fn write_event(f: &mut fmt::Formatter, event: &Event) -> fmt::Result {
+    match event {
+        Event::Accepted(update) => write!(f, "Accepted {} base {}", update.id, update.base),
+        Event::Recovered(update) => write!(f, "Recovered {}", update.id),
+        Event::Offered { round, manifest, .. } => write!(f, "Offered {round} {}", list(manifest)),
+        Event::Settled { id, outcome, .. } => write!(f, "Settled {id} {outcome:?}"),
+        Event::Heard { from, round, manifest, .. } => {
+            write!(f, "Heard {round} from {from} {}", list(manifest))
+        }
+        Event::Applied { seal, manifest, .. } => {
+            let Round(horizon) = seal.horizon;
+            write!(f, "Applied {} by {} horizon {horizon} ", seal.round, seal.signer)?;
+            write!(f, "period {} {} {:?}", seal.period_us, list(manifest), seal.amendments)
+        }
+        other => write!(f, "{other:?}"),
+    }
+}
+
+fn write_message(f: &mut fmt::Formatter, message: &Message) -> fmt::Result {
+    match message {
+        Message::Ping(ping) => write!(f, "Ping {:?}", ping.tie.as_ref().map(|(edge, _)| edge)),
+        Message::Parcel(parcel) => {
+            write!(f, "Parcel {:?} {} {}", parcel.edge, parcel.round, list(&parcel.manifest))
+        }
+        Message::Sealed { edge, seal, remainder, .. } => {
+            write!(f, "Sealed {edge:?} {} ", seal.round)?;
+            match remainder {
+                Remainder::Whole(_) => write!(f, "whole"),
+                Remainder::Beyond { inward, .. } => write!(f, "beyond {inward}"),
+                Remainder::Withheld => write!(f, "withheld"),
+            }
+        }
+        Message::Books { edge, seal, .. } => write!(f, "Books {edge:?} {}", seal.round),
+        Message::Image { edge, fragment, .. } => write!(f, "Image {edge:?} {fragment:?}"),
+        other => write!(f, "{:.300}", format!("{other:?}")),
+    }
+}

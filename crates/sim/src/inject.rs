@@ -1,0 +1,164 @@
+//! Carrying out faults, within what the council is meant to survive.
+
+use rand::Rng;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use relaywood_proto::{MS, Micros, Output, SECOND, StationId};
+
+use crate::agenda::Action;
+use crate::check::Checked;
+use crate::network::Barrier;
+use crate::{Fault, Happening, Harm, Loss, Target, World};
+
+impl World {
+    pub(crate) fn inject(&mut self, fault: Fault) -> Checked {
+        if let Target::Next(_) = fault.target {
+            self.ambushes.push(fault);
+            return Ok(());
+        }
+        let targets = self.resolve(&fault.target);
+        self.strike(&fault, &targets)
+    }
+
+    /// The waiting fault whose moment comes with `output`, if there is one.
+    pub(crate) fn take_ambush(&mut self, output: &Output) -> Option<Fault> {
+        let due = self.ambushes.iter_mut().position(|fault| match &mut fault.target {
+            Target::Next(moment) => moment.comes(output),
+            _ => false,
+        })?;
+        Some(self.ambushes.remove(due))
+    }
+
+    pub(crate) fn copy_disks(&mut self) {
+        let now = self.now();
+        self.hosts.iter_mut().for_each(|host| host.disk.take_copy(now));
+        if now < self.scenario.calm_at {
+            self.agenda.add(now + self.dice.random_range(100 * MS..2 * SECOND), Action::CopyDisks);
+        }
+    }
+
+    /// The stations that `target` means just now.
+    pub fn resolve(&mut self, target: &Target) -> Vec<StationId> {
+        let statuses: Vec<_> = self.nodes().map(|(id, node)| (id, node.status())).collect();
+        let (ids, dice) = (self.ids(), &mut self.dice);
+        let relays = statuses.iter().filter(|(_, status)| status.children > 0 && !status.leading);
+        let relay = relays.map(|(id, _)| *id).choose(dice);
+        match target {
+            Target::Stations(stations) => stations.clone(),
+            Target::All => ids.collect(),
+            Target::Random(count) => ids.choose_multiple(dice, *count),
+            Target::Region => {
+                let machines = &self.scenario.machines;
+                let region = machines.choose(dice).map(|machine| machine.region);
+                ids.filter(|id| Some(machines[id.index()].region) == region).collect()
+            }
+            Target::Leader => {
+                statuses.iter().filter(|(_, status)| status.leading).map(|(id, _)| *id).collect()
+            }
+            Target::Members(count) => {
+                let members = statuses.iter().filter(|(_, status)| status.member);
+                members.map(|(id, _)| *id).choose_multiple(dice, *count)
+            }
+            Target::Relay => relay.into_iter().collect(),
+            Target::Branch => {
+                let parent = |id: &StationId| statuses.iter().find(|s| s.0 == *id)?.1.parent;
+                let line = |id| std::iter::successors(Some(id), parent).take(statuses.len());
+                ids.filter(|id| line(*id).any(|above| Some(above) == relay)).collect()
+            }
+            Target::Next(_) => Vec::new(),
+        }
+    }
+
+    pub(crate) fn strike(&mut self, fault: &Fault, targets: &[StationId]) -> Checked {
+        let now = self.now();
+        let until = self.scenario.calm_at.min(now + fault.span);
+        if until <= now {
+            return Ok(());
+        }
+        match fault.harm {
+            Harm::Partition { inward, outward } => {
+                let inside = self.ids().map(|id| targets.contains(&id)).collect();
+                self.network.raise(now, Barrier { inside, inward, outward, until });
+            }
+            Harm::Flap(span) => {
+                let harm = Harm::Partition { inward: true, outward: true };
+                for at in (now..until).step_by(2 * span as usize) {
+                    let target = Target::Stations(targets.to_vec());
+                    self.agenda.add(at, Action::Inject(Box::new(Fault { at, span, target, harm })));
+                }
+            }
+            _ => {}
+        }
+        targets.iter().try_for_each(|id| {
+            self.witness(*id, Happening::Struck(fault.harm, until))?;
+            self.harm(*id, fault, until)
+        })
+    }
+
+    fn harm(&mut self, id: StationId, fault: &Fault, until: Micros) -> Checked {
+        let (now, host) = (self.agenda.now(), &mut self.hosts[id.index()]);
+        let Some(process) = &mut host.process else { return Ok(()) };
+        match fault.harm {
+            Harm::Crash { loss, silent } => return self.crash(id, loss, silent, until),
+            Harm::Pause => process.paused_until = process.paused_until.max(until),
+            Harm::SlowLink(mbit) => self.network.slow_down(id, mbit, until),
+            Harm::SlowDisk => host.disk.stalled_until = until,
+            Harm::FullDisk => {
+                host.disk.full = true;
+                let harm = Harm::Crash { loss: Loss::Unsynced, silent: false };
+                let restart =
+                    Fault { at: until - 1, span: MS, target: Target::Stations(vec![id]), harm };
+                self.agenda.add(restart.at, Action::Inject(Box::new(restart)));
+            }
+            Harm::ClockJump => {
+                process.clock.jump(fault.span);
+                self.wake_by(id, now + 1);
+            }
+            Harm::Reset | Harm::Stall => {
+                for end in process.links.values().filter(|_| self.dice.random()) {
+                    match fault.harm {
+                        Harm::Reset => self.network.reset(&mut self.agenda, *end),
+                        _ => self.network.stall(*end, until),
+                    }
+                }
+            }
+            Harm::Partition { .. } | Harm::Flap(_) => {}
+        }
+        Ok(())
+    }
+
+    fn crash(&mut self, id: StationId, loss: Loss, silent: bool, until: Micros) -> Checked {
+        self.kill(id, silent);
+        self.agenda.add(until, Action::Start(id));
+        if loss == Loss::Unsynced || !self.may_lose_disk(id) {
+            return Ok(());
+        }
+        let (now, disk) = (self.now(), &mut self.hosts[id.index()].disk);
+        let since = if let Loss::Recent(age) = loss {
+            disk.roll_back(now - age)
+        } else {
+            disk.wipe();
+            0
+        };
+        self.witness(id, Happening::DiskLost(since))
+    }
+
+    /// The council's tolerance. Other faults may restart all of its members at any moment, so only one
+    /// of those that have ever sat on it may be without its votes at a time, and only if it has three.
+    fn may_lose_disk(&mut self, id: StationId) -> bool {
+        if !self.record.has_sat(id) {
+            return true;
+        }
+        let mut damaged = std::mem::take(&mut self.damaged);
+        damaged.retain(|id, round| {
+            let status = self.node(*id).map(|node| node.status());
+            !status
+                .is_some_and(|status| status.voting || !status.member && status.round > *round + 8)
+        });
+        let allowed = self.record.council().len() >= 3 && damaged.keys().all(|other| *other == id);
+        if allowed {
+            damaged.insert(id, self.record.round());
+        }
+        self.damaged = damaged;
+        allowed
+    }
+}

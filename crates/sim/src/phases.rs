@@ -1,0 +1,66 @@
+//! A whole run: the storm, and then a calm in which each step forward has a deadline.
+
+use rand::seq::IndexedRandom;
+use relaywood_proto::{MS, Micros, SECOND, StationId};
+
+use crate::check::{Checked, Violation, progress};
+use crate::{Happening, Phase, Tally, World};
+
+/// How long the cluster gets for each step. It is what the lab gives a real run to drain.
+const DEADLINE: Micros = 60 * SECOND;
+const STEADY_SWEEPS: u64 = 12;
+
+impl World {
+    /// Runs the scenario to its end.
+    pub fn run(&mut self) -> Result<Tally, Violation> {
+        self.run_until(self.scenario.calm_at)?;
+        self.ambushes.clear();
+        self.record.phase = Phase::Recovery;
+        self.recover()?;
+        if self.scenario.bereaved {
+            self.bereave()?;
+            self.recover()?;
+        }
+
+        self.record.phase = Phase::Steady;
+        let sweep = u64::from(self.record.layout.fragments);
+        let last = self.record.round() + STEADY_SWEEPS * sweep;
+        self.await_calm(|world| progress::has_sealed(world, last))?;
+
+        self.record.phase = Phase::Drain;
+        // The trainers' last work has yet to be cut.
+        let last = self.record.round() + 2 * sweep;
+        self.await_calm(|world| progress::has_sealed(world, last))?;
+        self.await_calm(|world| progress::has_drained(world, Micros::MAX))?;
+        let last = self.record.round();
+        self.await_calm(|world| progress::has_spread(world, last))?;
+        self.checkers.iter_mut().try_for_each(|checker| checker.finish(&self.record))?;
+        Ok(self.record.tally())
+    }
+
+    fn recover(&mut self) -> Checked {
+        let since = self.now();
+        self.await_calm(|world| progress::serves_everyone(world, since))?;
+        self.await_calm(|world| progress::has_drained(world, since))?;
+        self.await_calm(progress::has_whole_council)
+    }
+
+    /// Takes one station away for good, unless the council cannot do without it.
+    fn bereave(&mut self) -> Checked {
+        let council = self.record.council();
+        let spare = |id: &StationId| council.len() >= 3 || !self.record.has_sat(*id);
+        let spare: Vec<_> = self.ids().filter(spare).collect();
+        let Some(&lost) = spare.choose(&mut self.dice) else { return Ok(()) };
+        self.kill(lost, self.scenario.seed.is_multiple_of(2));
+        self.witness(lost, Happening::DiskLost(0))
+    }
+
+    /// Runs until `goal` is met. If time runs out, its last complaint is the violation.
+    fn await_calm(&mut self, goal: impl Fn(&World) -> Checked) -> Checked {
+        let deadline = self.now() + DEADLINE;
+        while goal(self).is_err() && self.now() < deadline {
+            self.run_until(self.now() + 250 * MS)?;
+        }
+        goal(self)
+    }
+}

@@ -1,0 +1,233 @@
+//! The run's history as an outside observer would write it: what origins accepted, and what was sealed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::AddAssign;
+use std::sync::Arc;
+
+use relaywood_proto::{
+    Amendment, Entry, Event, File, Layout, Micros, Round, Seal, StationId, Update, UpdateId,
+    Verdict,
+};
+
+use crate::check::{Checked, Violation};
+use crate::{Happening, Phase, Scenario};
+
+/// An update that its origin has reported durable.
+#[derive(Clone, Debug)]
+pub struct Accepted {
+    /// The update.
+    pub update: Update,
+    /// When.
+    pub at: Micros,
+    /// Whether its origin's disk has lost it since, or its origin is gone for good.
+    pub destroyed: bool,
+    /// The first seal that named it, and its verdict there.
+    pub fate: Option<(Round, Verdict)>,
+}
+
+/// A seal, as the first station to apply it reported it.
+#[derive(Clone, Debug)]
+pub struct Sealed {
+    /// The seal.
+    pub seal: Arc<Seal>,
+    /// Its manifest.
+    pub manifest: Arc<[Entry]>,
+    /// When.
+    pub at: Micros,
+}
+
+/// The history.
+pub struct Record {
+    /// The model's fragments.
+    pub layout: Layout,
+    /// The part of the run that is under way.
+    pub phase: Phase,
+    /// The time of the latest happening.
+    pub now: Micros,
+    /// Every update that was accepted.
+    pub updates: BTreeMap<UpdateId, Accepted>,
+    /// Every seal, from round 1.
+    pub seals: Vec<Sealed>,
+    /// Whether the latest happening added a seal.
+    sealed_just_now: bool,
+    liar: Option<StationId>,
+    council: Vec<StationId>,
+    have_sat: BTreeSet<StationId>,
+    tally: Tally,
+}
+
+impl Record {
+    pub(crate) fn new(scenario: &Scenario) -> Record {
+        let council = scenario.genesis().council;
+        Record {
+            layout: scenario.settings.layout,
+            phase: Phase::Storm,
+            now: 0,
+            updates: BTreeMap::new(),
+            seals: Vec::new(),
+            sealed_just_now: false,
+            liar: scenario.liar.map(|(liar, _)| liar),
+            have_sat: council.iter().copied().collect(),
+            council,
+            tally: Tally { runs: 1, ..Tally::default() },
+        }
+    }
+
+    /// The newest round that any station has applied.
+    pub fn round(&self) -> Round {
+        Round(self.seals.len() as u64)
+    }
+
+    /// The seal of a round.
+    pub fn sealed(&self, round: Round) -> Option<&Sealed> {
+        self.seals.get(usize::try_from(round.0.checked_sub(1)?).ok()?)
+    }
+
+    /// The seal that the latest happening showed for the first time.
+    pub(crate) fn fresh_seal(&self) -> Option<&Sealed> {
+        self.seals.last().filter(|_| self.sealed_just_now)
+    }
+
+    /// The council, as the seals name it.
+    pub fn council(&self) -> &[StationId] {
+        &self.council
+    }
+
+    /// Whether the station lies. Nothing is promised to one that does.
+    pub(crate) fn is_liar(&self, id: StationId) -> bool {
+        self.liar == Some(id)
+    }
+
+    pub(crate) fn has_sat(&self, id: StationId) -> bool {
+        self.have_sat.contains(&id)
+    }
+
+    /// The updates that are owed a verdict.
+    pub fn owed(&self) -> impl Iterator<Item = &Accepted> {
+        let waiting = self.updates.values().filter(|one| one.fate.is_none() && !one.destroyed);
+        waiting.filter(|one| !self.is_liar(one.update.id.origin))
+    }
+
+    pub(crate) fn enter(&mut self, now: Micros, station: StationId, what: &Happening) -> Checked {
+        (self.now, self.sealed_just_now) = (now, false);
+        match what {
+            Happening::Event(Event::Accepted(update) | Event::Recovered(update)) => {
+                let new =
+                    || Accepted { update: update.clone(), at: now, destroyed: false, fate: None };
+                let accepted = self.updates.entry(update.id).or_insert_with(new);
+                // An old copy of a disk can bring back what a later fault destroyed.
+                if accepted.destroyed {
+                    (accepted.destroyed, accepted.at) = (false, now);
+                }
+            }
+            Happening::Event(Event::Applied { seal, manifest, .. })
+                if seal.round > self.round() =>
+            {
+                return self.enter_seal(Sealed {
+                    seal: seal.clone(),
+                    manifest: manifest.clone(),
+                    at: now,
+                });
+            }
+            Happening::Event(Event::Leading(true)) => self.tally.elections += 1,
+            Happening::Event(Event::Restored { from: Some(_), .. }) => self.tally.catch_ups += 1,
+            Happening::Struck(..) => self.tally.faults += 1,
+            Happening::Wrote { file: File::Council, .. } => drop(self.have_sat.insert(station)),
+            Happening::DiskLost(since) => {
+                self.tally.disks_lost += 1;
+                let own = self.updates.values_mut().filter(|a| a.update.id.origin == station);
+                own.filter(|accepted| accepted.at >= *since).for_each(|a| a.destroyed = true);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn enter_seal(&mut self, sealed: Sealed) -> Checked {
+        let round = sealed.seal.round;
+        if round != self.round() + 1 {
+            let detail = format!("round {round} was applied before anyone applied the one before");
+            return Err(Violation::new("same model", detail));
+        }
+        for entry in sealed.manifest.iter() {
+            if let Some(accepted) = self.updates.get_mut(&entry.id) {
+                accepted.fate.get_or_insert((round, entry.verdict));
+            }
+        }
+        for amendment in &sealed.seal.amendments {
+            match amendment {
+                Amendment::Council(seats) => {
+                    self.council.clone_from(seats);
+                    self.have_sat.extend(seats);
+                    self.tally.council_changes += 1;
+                }
+                Amendment::Bench(_) => self.tally.benchings += 1,
+                _ => {}
+            }
+        }
+        self.seals.push(sealed);
+        self.sealed_just_now = true;
+        Ok(())
+    }
+
+    /// The run in numbers.
+    pub fn tally(&self) -> Tally {
+        let mut tally = Tally { rounds: self.round().0, ..self.tally };
+        for accepted in self.updates.values() {
+            tally.accepted += 1;
+            match accepted.fate {
+                Some((_, Verdict::Full)) => {}
+                Some((_, Verdict::DownWeighted { .. })) => tally.down_weighted += 1,
+                Some((_, Verdict::Refused { .. })) => tally.refused += 1,
+                None => tally.lost_with_disk += u64::from(accepted.destroyed),
+            }
+        }
+        tally
+    }
+}
+
+/// Counts that show what some runs went through, so that a pass can be told from an idle run.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Tally {
+    /// Runs.
+    pub runs: u64,
+    /// Rounds sealed.
+    pub rounds: u64,
+    /// Updates accepted.
+    pub accepted: u64,
+    /// Updates down-weighted.
+    pub down_weighted: u64,
+    /// Updates refused.
+    pub refused: u64,
+    /// Updates that were never sealed, because their only copy was destroyed.
+    pub lost_with_disk: u64,
+    /// Times that a fault struck a station.
+    pub faults: u64,
+    /// Disks rolled back, wiped or gone for good.
+    pub disks_lost: u64,
+    /// Leaders elected.
+    pub elections: u64,
+    /// Changes to the council's seats.
+    pub council_changes: u64,
+    /// Relays benched.
+    pub benchings: u64,
+    /// Times that a station took a neighbour's books instead of following the seals.
+    pub catch_ups: u64,
+}
+
+impl AddAssign for Tally {
+    fn add_assign(&mut self, other: Tally) {
+        self.runs += other.runs;
+        self.rounds += other.rounds;
+        self.accepted += other.accepted;
+        self.down_weighted += other.down_weighted;
+        self.refused += other.refused;
+        self.lost_with_disk += other.lost_with_disk;
+        self.faults += other.faults;
+        self.disks_lost += other.disks_lost;
+        self.elections += other.elections;
+        self.council_changes += other.council_changes;
+        self.benchings += other.benchings;
+        self.catch_ups += other.catch_ups;
+    }
+}

@@ -1,0 +1,213 @@
+//! A cluster and its misfortunes, drawn from a seed or written by hand.
+
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use relaywood_proto::{
+    Genesis, Layout, MS, Micros, Relaying, Roster, SECOND, Settings, Station, StationId, Trust,
+};
+
+use crate::keys::FakeKeys;
+use crate::{Attack, Dice, Fault, log_uniform};
+
+/// One station's circumstances.
+#[derive(Clone, Debug)]
+pub struct Machine {
+    /// Its region.
+    pub region: u32,
+    /// The speed of its link.
+    pub link_mbit: f32,
+    /// How far the roster trusts it.
+    pub trust: Trust,
+    /// Whether others can dial it.
+    pub listens: bool,
+    /// The time that its trainer takes for a step.
+    pub step: Micros,
+    /// When it is first started.
+    pub joins_at: Micros,
+}
+
+/// Everything that decides a run.
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    /// Fixes every choice that is left to chance while it runs.
+    pub seed: u64,
+    /// The stations.
+    pub machines: Vec<Machine>,
+    /// The run's settings.
+    pub settings: Settings,
+    /// The one-way delay within a region.
+    pub near_delay: Micros,
+    /// The one-way delay between regions.
+    pub far_delay: Micros,
+    /// The most that chance adds to a delay.
+    pub jitter: Micros,
+    /// The longest that a healthy disk takes to sync.
+    pub sync: Micros,
+    /// The longest that a station is busy after one batch of input, while the next gathers.
+    pub busy: Micros,
+    /// The most by which a clock runs fast or slow.
+    pub drift_ppm: i64,
+    /// Whether messages cross the network as bytes. If not, stations share what is immutable.
+    pub as_bytes: bool,
+    /// Whether all trainers push one way, as hard as they may.
+    pub greedy: bool,
+    /// A partly trusted station that lies, and how.
+    pub liar: Option<(StationId, Attack)>,
+    /// The faults.
+    pub faults: Vec<Fault>,
+    /// When the faults end.
+    pub calm_at: Micros,
+    /// Whether one station is lost for good, once the cluster has recovered from the faults.
+    pub bereaved: bool,
+}
+
+impl Scenario {
+    /// Equal, trusted stations on a good network, with default settings and no faults.
+    pub fn quiet(stations: u32, regions: u32) -> Scenario {
+        let machine = |index| Machine {
+            region: index * regions / stations,
+            link_mbit: 100.0,
+            trust: Trust::Full,
+            listens: true,
+            step: 250 * MS,
+            joins_at: 0,
+        };
+        let machines: Vec<_> = (0..stations).map(machine).collect();
+        Scenario {
+            seed: 0,
+            settings: Settings::new(&initial_weights(12), &roster(&machines), 0.1, 3600.0),
+            machines,
+            near_delay: 5 * MS,
+            far_delay: 40 * MS,
+            jitter: MS,
+            sync: 2 * MS,
+            busy: 0,
+            drift_ppm: 50,
+            as_bytes: true,
+            greedy: false,
+            liar: None,
+            faults: Vec::new(),
+            calm_at: 0,
+            bereaved: false,
+        }
+    }
+
+    /// The scenario of a seed.
+    pub fn draw(seed: u64) -> Scenario {
+        let dice = &mut Dice::seed_from_u64(seed);
+        let stations = match dice.random_range(0..20) {
+            0 => dice.random_range(1..=2),
+            1..=14 => dice.random_range(3..=7),
+            15..=18 => dice.random_range(8..=12),
+            _ => dice.random_range(13..=25),
+        };
+        let mut scenario = Scenario::quiet(stations, dice.random_range(1..=stations.min(5)));
+        let long = dice.random_ratio(1, 8);
+        scenario.seed = seed;
+        scenario.calm_at = SECOND * dice.random_range(if long { 40..=120 } else { 6..=20 });
+        scenario.faults = Fault::draw_all(dice, scenario.calm_at);
+        scenario.bereaved = dice.random_ratio(1, 4);
+        scenario.greedy = dice.random_ratio(1, 4);
+        scenario.draw_machines(dice);
+        scenario.draw_settings(dice, long);
+        scenario.draw_conditions(dice);
+        let attack =
+            pick(dice, &[Attack::Inflate, Attack::Forge, Attack::Repeat, Attack::TwoParents]);
+        let suspect = scenario.machines.iter().position(|machine| machine.trust == Trust::Partial);
+        scenario.liar = suspect.filter(|_| dice.random()).map(|id| (StationId(id as u32), attack));
+        scenario
+    }
+
+    fn draw_machines(&mut self, dice: &mut Dice) {
+        let [partial, hidden, late] = [(); 3].map(|()| pick(dice, &[0.0, 0.0, 0.3]));
+        let anchor = dice.random_range(0..self.machines.len());
+        for (index, machine) in self.machines.iter_mut().enumerate() {
+            machine.link_mbit = log_uniform(dice, 1.0, 500.0) as f32;
+            machine.step = log_uniform(dice, 0.1e6, 1.5e6) as Micros;
+            // Someone has to be able to found the council.
+            if index != anchor {
+                machine.trust =
+                    if dice.random_bool(partial) { Trust::Partial } else { Trust::Full };
+                machine.listens = !dice.random_bool(hidden);
+                machine.joins_at =
+                    i64::from(dice.random_bool(late)) * dice.random_range(0..self.calm_at);
+            }
+        }
+    }
+
+    fn draw_settings(&mut self, dice: &mut Dice, long: bool) {
+        let fragments = pick(dice, &[1, 1, 1, 2, 3]);
+        self.set_model(dice.random_range(6..=16), fragments);
+        let settings = &mut self.settings;
+        settings.planned_s = pick(dice, &[3600.0, 3600.0, 15.0]);
+        settings.norm_bound = pick(dice, &[0.01, 0.1, 1.0, 1.0, f32::INFINITY]);
+        let rounds_ms: &[_] = if long { &[300, 500, 1000] } else { &[60, 150, 250, 250, 400, 400] };
+        settings.round_ms = (!dice.random_ratio(1, 6)).then(|| pick(dice, rounds_ms));
+        settings.council_size = pick(dice, &[None, None, Some(1), Some(3), Some(3), Some(5)]);
+        settings.min_diameter = pick(dice, &[0, 0, 0, 3, 6, 12]);
+        let modes = [Relaying::Paced, Relaying::Paced, Relaying::Prompt, Relaying::Once];
+        settings.relaying = pick(dice, &modes);
+        if dice.random() {
+            let bound = dice.random_range(2..=24);
+            settings.staleness_bound = Some(bound);
+            settings.refuse_after = dice.random_bool(0.8).then(|| bound * dice.random_range(1..=4));
+        }
+    }
+
+    fn draw_conditions(&mut self, dice: &mut Dice) {
+        self.near_delay = log_uniform(dice, 100.0, 10e3) as Micros;
+        self.far_delay = self.near_delay + log_uniform(dice, 1e3, 80e3) as Micros;
+        self.jitter = log_uniform(dice, 10.0, 20e3) as Micros;
+        self.sync = log_uniform(dice, 100.0, 30e3) as Micros;
+        self.busy = pick(dice, &[0, 0, MS, 10 * MS]);
+        self.drift_ppm = pick(dice, &[0, 100, 1000]);
+        self.as_bytes = dice.random_ratio(1, 4);
+    }
+
+    /// Sets the model's size.
+    pub fn set_model(&mut self, parameters: usize, fragments: u32) {
+        self.settings.layout = Layout { parameters, fragments };
+    }
+
+    /// The model's first weights.
+    pub fn weights(&self) -> Vec<f32> {
+        initial_weights(self.settings.layout.parameters)
+    }
+
+    pub(crate) fn genesis(&self) -> Genesis {
+        let present = |id: StationId| self.machines[id.index()].joins_at == 0;
+        let (settings, roster) = (self.settings.clone(), roster(&self.machines));
+        Genesis::new(format!("seed {}", self.seed), settings, roster, &self.weights(), present)
+    }
+}
+
+fn pick<T: Copy>(dice: &mut Dice, options: &[T]) -> T {
+    *options.choose(dice).expect("there are options")
+}
+
+fn initial_weights(len: usize) -> Vec<f32> {
+    (0..len).map(|index| (index % 7) as f32 / 4.0 - 0.75).collect()
+}
+
+fn roster(machines: &[Machine]) -> Roster {
+    let station = |(index, machine): (u32, &Machine)| Station {
+        name: String::new(),
+        key: FakeKeys(StationId(index)).public(),
+        region: machine.region,
+        address: machine.listens.then(String::new),
+        link_mbit: machine.link_mbit,
+        trust: machine.trust,
+    };
+    Roster((0..).zip(machines).map(station).collect())
+}
+
+impl std::fmt::Display for Scenario {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        for (index, machine) in self.machines.iter().enumerate() {
+            writeln!(f, "s{index} {machine:?}")?;
+        }
+        self.faults.iter().try_for_each(|fault| writeln!(f, "{fault:?}"))?;
+        writeln!(f, "council {:?}", self.genesis().council)?;
+        write!(f, "{:?}", Scenario { machines: Vec::new(), faults: Vec::new(), ..self.clone() })
+    }
+}

@@ -1,0 +1,62 @@
+//! A trainer that learns nothing, but whose every value is known.
+
+use rand::Rng;
+use relaywood_optim::Sample;
+use relaywood_proto::{Cut, Layout, Micros, Node, Round, SECOND};
+
+use crate::Dice;
+
+/// The bases of one fragment's work.
+#[derive(Clone, Copy, Default)]
+struct Work {
+    /// Of the step under way.
+    running: Option<Round>,
+    /// The oldest among the steps that have ended since the last cut.
+    done: Option<Round>,
+}
+
+pub(crate) struct Trainer {
+    layout: Layout,
+    work: Vec<Work>,
+    /// Whether every update is as long as is allowed, and points the same way as everyone's.
+    greedy: bool,
+}
+
+impl Trainer {
+    pub fn new(layout: Layout, greedy: bool) -> Trainer {
+        Trainer { layout, work: vec![Work::default(); layout.fragments as usize], greedy }
+    }
+
+    /// Ends one step and begins the next. A step needs the whole model.
+    pub fn step(&mut self, node: &mut Node, reading: Micros, sample: Sample) {
+        if self.work.iter().all(|work| work.running.is_some()) {
+            self.work.iter_mut().for_each(|work| work.done = work.done.or(work.running));
+            node.handle_sample(reading, sample);
+        }
+        for (fragment, work) in self.layout.fragment_ids().zip(&mut self.work) {
+            work.running = node.view(reading, fragment).map(|view| view.base);
+        }
+    }
+
+    /// The base and the values of an update, if there is work for one.
+    pub fn cut(&mut self, cut: Cut, dice: &mut Dice) -> Option<(Round, Vec<i32>)> {
+        let base = self.work[cut.fragment.index()].done.take()?;
+        let len = self.layout.len(cut.fragment);
+        let longest = if self.greedy {
+            cut.cap.min(100.0 * cut.scale.clip)
+        } else {
+            cut.cap.min(cut.scale.clip)
+        };
+        let most = (0.999 * longest / cut.scale.grid / (len as f32).sqrt()) as i32;
+        let value = |_| if self.greedy { most } else { dice.random_range(-most..=most) };
+        Some((base, (0..len).map(value).collect()))
+    }
+}
+
+/// What a trainer reports at true time `now`. The norm swells and fades, so that the grid changes
+/// under updates that are waiting.
+pub(crate) fn sample(now: Micros, step: Micros) -> Sample {
+    let octaves = ((now / (5 * SECOND)) % 8 - 4).abs() - 2;
+    let norm = (octaves as f32).exp2();
+    Sample { step_s: step as f32 / SECOND as f32, loop_s: 0.0, norm, loss: 1.0 }
+}

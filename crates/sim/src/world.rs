@@ -1,0 +1,166 @@
+//! The simulated world, and the loop that runs it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use rand::SeedableRng;
+use relaywood_proto::{Genesis, Micros, Node, Round, StationId, founding_writes};
+
+use crate::agenda::{Action, Agenda};
+use crate::attack::Plot;
+use crate::check::{self, Checked, Checker};
+use crate::disk::Disk;
+use crate::host::{Host, Input};
+use crate::network::Network;
+use crate::{Dice, Fault, Happening, Harm, Loss, Record, Scenario};
+
+type Watcher = Box<dyn FnMut(Micros, StationId, &Happening)>;
+
+/// A cluster in virtual time.
+pub struct World {
+    pub(crate) scenario: Scenario,
+    pub(crate) genesis: Arc<Genesis>,
+    pub(crate) dice: Dice,
+    pub(crate) agenda: Agenda,
+    pub(crate) network: Network,
+    pub(crate) hosts: Vec<Host>,
+    pub(crate) record: Record,
+    pub(crate) checkers: Vec<Box<dyn Checker>>,
+    /// Faults that wait for their moment.
+    pub(crate) ambushes: Vec<Fault>,
+    /// Stations whose votes went with their disks, each with the newest round at the time.
+    pub(crate) damaged: BTreeMap<StationId, Round>,
+    pub(crate) plot: Plot,
+    watcher: Option<Watcher>,
+}
+
+impl World {
+    /// The world at time zero. Nothing has been started yet.
+    pub fn new(scenario: Scenario) -> World {
+        let genesis = Arc::new(scenario.genesis());
+        let mut agenda = Agenda::default();
+        let rolls_back = |f: &Fault| matches!(f.harm, Harm::Crash { loss: Loss::Recent(_), .. });
+        if scenario.faults.iter().any(rolls_back) {
+            agenda.add(0, Action::CopyDisks);
+        }
+        let mut hosts = Vec::new();
+        for (id, machine) in (0..).map(StationId).zip(&scenario.machines) {
+            let disk = Disk::with(founding_writes(&genesis, id));
+            hosts.push(Host { disk, process: None, starts: 0, silent: false });
+            agenda.add(machine.joins_at, Action::Start(id));
+        }
+        for fault in &scenario.faults {
+            agenda.add(fault.at, Action::Inject(Box::new(fault.clone())));
+        }
+        World {
+            dice: Dice::seed_from_u64(scenario.seed ^ 0x776f_726c),
+            network: Network::new(&scenario),
+            record: Record::new(&scenario),
+            checkers: check::all(&scenario),
+            ambushes: Vec::new(),
+            damaged: BTreeMap::new(),
+            plot: Plot::default(),
+            watcher: None,
+            scenario,
+            genesis,
+            agenda,
+            hosts,
+        }
+    }
+
+    /// Shows `watcher` everything that happens from now on, with its time and place.
+    pub fn watch(&mut self, watcher: impl FnMut(Micros, StationId, &Happening) + 'static) {
+        self.watcher = Some(Box::new(watcher));
+    }
+
+    /// The true time.
+    pub fn now(&self) -> Micros {
+        self.agenda.now()
+    }
+
+    /// What has been accepted and sealed so far.
+    pub fn record(&self) -> &Record {
+        &self.record
+    }
+
+    /// The node of a station that is running.
+    pub fn node(&self, id: StationId) -> Option<&Node> {
+        self.hosts[id.index()].process.as_ref().map(|process| &process.node)
+    }
+
+    /// Every station that is running.
+    pub fn nodes(&self) -> impl Iterator<Item = (StationId, &Node)> {
+        self.ids().filter_map(|id| Some((id, self.node(id)?)))
+    }
+
+    /// Every station that is running and tells no lies.
+    pub(crate) fn honest_nodes(&self) -> impl Iterator<Item = (StationId, &Node)> {
+        self.nodes().filter(|(id, _)| !self.record.is_liar(*id))
+    }
+
+    pub(crate) fn ids(&self) -> impl Iterator<Item = StationId> + use<> {
+        (0..self.hosts.len() as u32).map(StationId)
+    }
+
+    /// Runs until the true time is `limit`, or a checker objects.
+    pub fn run_until(&mut self, limit: Micros) -> Checked {
+        while let Some(action) = self.agenda.advance(limit) {
+            self.act(action)?;
+            while let Some(delivery) = self.network.deliveries.pop_front() {
+                let to = delivery.to;
+                self.give(to, Input::Network(delivery));
+                if self.network.deliveries.front().is_none_or(|next| next.to != to) {
+                    self.wake(to)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn act(&mut self, action: Action) -> Checked {
+        let (now, hosts) = (self.agenda.now(), &self.hosts);
+        let presence = |id: StationId| hosts[id.index()].presence(now);
+        let lives = |id: StationId, start| {
+            hosts[id.index()].process.is_some() && hosts[id.index()].starts == start
+        };
+        match action {
+            Action::Handshake(id) => self.network.handshake(&mut self.agenda, id, presence),
+            Action::Deliver(end) => self.network.deliver(&mut self.agenda, end, presence),
+            Action::Leave(end) => self.network.leave(end),
+            Action::Step(id, start) if lives(id, start) => {
+                self.give(id, Input::Step);
+                return self.wake(id);
+            }
+            Action::Sync(id, start, file) if lives(id, start) => {
+                let Some(ticket) = self.hosts[id.index()].disk.sync(file) else { return Ok(()) };
+                self.give(id, Input::Synced(ticket));
+                return self.wake(id);
+            }
+            Action::Step(..) | Action::Sync(..) => {}
+            Action::Wake(id) if self.awaits_wake(id) => return self.wake(id),
+            Action::Wake(_) => {}
+            Action::Start(id) => return self.start(id),
+            Action::Inject(fault) => return self.inject(*fault),
+            Action::CopyDisks => self.copy_disks(),
+        }
+        Ok(())
+    }
+
+    /// Shows a happening to the watcher, the record and the checkers.
+    pub(crate) fn witness(&mut self, station: StationId, happening: Happening) -> Checked {
+        let now = self.agenda.now();
+        if let Some(watcher) = &mut self.watcher {
+            watcher(now, station, &happening);
+        }
+        self.record.enter(now, station, &happening)?;
+        let record = &self.record;
+        self.checkers.iter_mut().try_for_each(|checker| checker.see(record, station, &happening))
+    }
+
+    /// Shows the checkers a node that has said all that it had to say.
+    pub(crate) fn inspect(&mut self, station: StationId) -> Checked {
+        let Some(process) = &self.hosts[station.index()].process else { return Ok(()) };
+        let (record, node) = (&self.record, &process.node);
+        self.checkers.iter_mut().try_for_each(|checker| checker.inspect(record, station, node))
+    }
+}

@@ -1,0 +1,70 @@
+//! How long the others go without seals when a station fails, in virtual time.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use relaywood_proto::{Event, MS, Micros, SECOND};
+use relaywood_sim::{Fault, Happening, Harm, Loss, Scenario, Target, World};
+
+const FAULT_AT: Micros = 10 * SECOND;
+const CALM_AT: Micros = 20 * SECOND;
+const KILL: Harm = Harm::Crash { loss: Loss::Unsynced, silent: false };
+const CUT_OFF: Harm = Harm::Partition { inward: true, outward: true };
+
+/// The longest that any other station waits for a seal while `target` suffers `harm` for ten seconds.
+fn longest_silence(target: Target, harm: Harm, min_diameter: u32, seed: u64) -> Micros {
+    let mut scenario = Scenario { seed, calm_at: CALM_AT, ..Scenario::quiet(32, 4) };
+    scenario.settings.min_diameter = min_diameter;
+    scenario.faults = vec![Fault { at: FAULT_AT, span: CALM_AT, target, harm }];
+    let mut world = World::new(scenario);
+    world.run_until(FAULT_AT - MS).unwrap();
+
+    let heard = Rc::new(RefCell::new(BTreeMap::from_iter(
+        world.nodes().map(|(id, _)| (id, vec![FAULT_AT])),
+    )));
+    let sink = heard.clone();
+    world.watch(move |now, station, what| match what {
+        Happening::Struck(..) => drop(sink.borrow_mut().remove(&station)),
+        Happening::Event(Event::Applied { .. }) if now < CALM_AT => {
+            sink.borrow_mut().entry(station).and_modify(|times| times.push(now));
+        }
+        _ => {}
+    });
+    world.run().unwrap();
+
+    let mut heard = heard.take();
+    assert!(heard.len() < 32, "the fault struck nobody");
+    heard.values_mut().for_each(|times| times.push(CALM_AT));
+    heard.values().flat_map(|times| times.windows(2).map(|pair| pair[1] - pair[0])).max().unwrap()
+}
+
+fn assert_repaired_within(limit: Micros, target: Target) {
+    for harm in [KILL, Harm::Pause, CUT_OFF] {
+        for min_diameter in [0, 12] {
+            let silences =
+                [1, 2, 3].map(|seed| longest_silence(target.clone(), harm, min_diameter, seed));
+            println!(
+                "{target:?}, {harm:?}, diameter {min_diameter}: {:?} ms",
+                silences.map(|s| s / MS)
+            );
+            assert!(silences.iter().all(|silence| *silence <= limit));
+        }
+    }
+}
+
+#[test]
+fn a_relay_is_replaced_within_two_seconds() {
+    assert_repaired_within(2 * SECOND, Target::Relay);
+}
+
+#[test]
+fn the_leader_is_replaced_within_three_seconds() {
+    assert_repaired_within(3 * SECOND, Target::Leader);
+}
+
+#[test]
+fn the_rest_go_on_sealing_while_a_branch_is_cut_off() {
+    let silence = longest_silence(Target::Branch, CUT_OFF, 0, 1);
+    assert!(silence <= 500 * MS, "{silence}");
+}

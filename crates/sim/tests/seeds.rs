@@ -1,0 +1,38 @@
+//! A share of the seeds, and the simulator's own promise that a seed replays a run.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use relaywood_sim::{Scenario, World, sweep};
+
+#[test]
+fn the_first_seeds_keep_every_promise() {
+    let tally = sweep(0..600, 2, |seed, violation| panic!("seed {seed}: {violation}"));
+    let reached = [
+        tally.down_weighted,
+        tally.refused,
+        tally.lost_with_disk,
+        tally.council_changes,
+        tally.benchings,
+        tally.catch_ups,
+    ];
+    assert!(reached.iter().all(|count| *count > 0), "the seeds have gone soft: {tally:?}");
+}
+
+fn trace(seed: u64) -> Vec<String> {
+    let lines = Rc::new(RefCell::new(Vec::new()));
+    let (mut world, sink) = (World::new(Scenario::draw(seed)), lines.clone());
+    world.watch(move |now, station, what| {
+        sink.borrow_mut().push(format!("{now} {station} {what:?}"))
+    });
+    world.run().unwrap();
+    lines.take()
+}
+
+#[test]
+fn a_seed_replays_its_run() {
+    for seed in 0..8 {
+        assert!(trace(seed) == trace(seed), "seed {seed} ran in two ways");
+    }
+    assert!(trace(0) != trace(1));
+}

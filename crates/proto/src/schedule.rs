@@ -45,25 +45,29 @@ impl Schedule {
 
 /// The last few measurements of a delay.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Recent(VecDeque<Micros>);
+pub(crate) struct Recent {
+    by_age: VecDeque<Micros>,
+    /// The same samples. They are read far more often than they change.
+    by_size: Vec<Micros>,
+}
 
 impl Recent {
     const KEPT: usize = 32;
 
     pub fn push(&mut self, sample: Micros) {
-        if self.0.len() == Self::KEPT {
-            self.0.pop_front();
+        if self.by_age.len() == Self::KEPT
+            && let Some(oldest) = self.by_age.pop_front()
+        {
+            self.by_size.remove(self.by_size.partition_point(|kept| *kept < oldest));
         }
-        self.0.push_back(sample);
+        self.by_age.push_back(sample);
+        self.by_size.insert(self.by_size.partition_point(|kept| *kept < sample), sample);
     }
 
     /// The sample that the share `quantile` of them do not exceed.
     pub fn quantile(&self, quantile: f32) -> Option<Micros> {
-        let mut buffer = [0; Self::KEPT];
-        let samples = &mut buffer[..self.0.len()];
-        samples.iter_mut().zip(&self.0).for_each(|(slot, sample)| *slot = *sample);
-        let rank = (samples.len().checked_sub(1)? as f32 * quantile).round() as usize;
-        Some(*samples.select_nth_unstable(rank).1)
+        let rank = self.by_size.len().checked_sub(1)? as f32 * quantile + 0.5;
+        self.by_size.get(rank as usize).copied()
     }
 
     /// A figure that the next sample is unlikely to exceed. One stall does not move it.

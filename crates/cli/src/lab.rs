@@ -1,0 +1,83 @@
+//! `relaywood lab`.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::{Args, Subcommand};
+use relaywood_lab::Options;
+use relaywood_lab::scenario::Scenario;
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Run a scenario, one process for each station, and check it against the promises
+    ///
+    /// The exit status is 0 if every promise that was checked held, 1 if one was broken, and 2 if the
+    /// run could not be made.
+    Run {
+        #[command(flatten)]
+        scenario: ScenarioArgs,
+        /// The folder for the report, the models and the stations' disks
+        #[arg(long, value_name = "DIR")]
+        out: PathBuf,
+        /// Keep each accepted update's values, so that a checker can rebuild the model
+        #[arg(long)]
+        with_vectors: bool,
+        /// Note every parcel that arrives in the stations' records
+        #[arg(long)]
+        with_heard: bool,
+        /// Skip the baselines, and so the check of accuracy
+        #[arg(long)]
+        no_baseline: bool,
+        /// Run the gossip baseline even if it will take long
+        #[arg(long)]
+        gossip: bool,
+    },
+    /// Print every station's own record of a run, as JSON lines
+    History {
+        /// The folder that `lab run` wrote
+        dir: PathBuf,
+        /// Only these stations
+        #[arg(long, value_name = "N", value_delimiter = ',')]
+        station: Vec<usize>,
+    },
+    /// One station of a run. Only the lab starts these
+    #[command(hide = true)]
+    Station { number: usize },
+}
+
+#[derive(Args)]
+pub struct ScenarioArgs {
+    /// The scenario file
+    scenario: PathBuf,
+    /// Override one of its keys, as in `--set seed=2 --set stations.count=32`
+    #[arg(long, value_name = "KEY=VALUE")]
+    set: Vec<String>,
+    /// Leave out its faults and its churn
+    #[arg(long)]
+    no_faults: bool,
+}
+
+impl ScenarioArgs {
+    fn load(&self) -> Result<Scenario> {
+        let scenario = Scenario::load(&self.scenario, &self.set)?;
+        Ok(if self.no_faults { scenario.without_faults() } else { scenario })
+    }
+}
+
+impl Command {
+    pub fn run(self) -> Result<ExitCode> {
+        match self {
+            Command::Run { scenario, out, with_vectors, with_heard, no_baseline, gossip } => {
+                let options =
+                    Options { out, with_vectors, with_heard, baseline: !no_baseline, gossip };
+                let report = relaywood_lab::run(&scenario.load()?, &options)?;
+                println!("{report}\nreport     {}", options.out.join("report.html").display());
+                return Ok(ExitCode::from(u8::from(!report.passed())));
+            }
+            Command::History { dir, station } => relaywood_lab::print_history(&dir, &station)?,
+            Command::Station { number } => relaywood_lab::run_station(number)?,
+        }
+        Ok(ExitCode::SUCCESS)
+    }
+}

@@ -1,0 +1,134 @@
+//! Promises 1 and 2: an accepted update gets one verdict, and each station carries it out once.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use relaywood_proto::{Round, UpdateId, Verdict};
+use serde::Serialize;
+
+use super::records::{Acceptance, Progress, Record};
+use super::{Check, Evidence};
+use crate::scenario::Kind;
+
+/// What became of the updates. All but the first and the last add up to `accepted`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+pub struct Updates {
+    pub accepted: usize,
+    pub applied: usize,
+    pub down_weighted: usize,
+    pub refused: usize,
+    pub held_by_dead_origin: usize,
+    pub lost_with_disk: usize,
+    pub lost: usize,
+    pub duplicated: usize,
+}
+
+pub fn check(evidence: &Evidence) -> (Updates, Check) {
+    let mut check = Check::new("exactly_once", "no accepted update is lost or applied twice");
+    let mut duplicated = check_chain(evidence, &mut check);
+    for (station, record) in evidence.records.stations.iter().enumerate() {
+        for round in repeated_rounds(station, record, evidence.fragments, &mut check) {
+            let manifest = evidence.records.chain.get(&round).map(|sealed| &sealed.seal.manifest);
+            duplicated.extend(manifest.into_iter().flatten().map(|entry| entry.id));
+        }
+        for round in &record.disputed {
+            check.fail(format_args!("station {station} and another differ on round {round}"));
+        }
+        for &(id, round, verdict) in &record.settled {
+            if evidence.records.verdicts.get(&id) != Some(&(round, verdict)) {
+                check.fail(format_args!("{id} is not in round {round} as its origin recorded"));
+            }
+        }
+    }
+    (Updates { duplicated: duplicated.len(), ..count(evidence, &mut check) }, check)
+}
+
+fn count(evidence: &Evidence, check: &mut Check) -> Updates {
+    let mut updates = Updates::default();
+    for (id, acceptance) in evidence.records.accepted() {
+        updates.accepted += 1;
+        match evidence.records.verdicts.get(&id) {
+            Some((_, Verdict::Full)) => updates.applied += 1,
+            Some((_, Verdict::DownWeighted { .. })) => updates.down_weighted += 1,
+            Some((_, Verdict::Refused { .. })) => updates.refused += 1,
+            None if went_with_disk(evidence, id, acceptance) => updates.lost_with_disk += 1,
+            None if !evidence.seen.live[id.origin.index()] => updates.held_by_dead_origin += 1,
+            None => {
+                updates.lost += 1;
+                check.fail(format_args!("{id} was accepted, and is in no seal"));
+            }
+        }
+    }
+    updates
+}
+
+/// Whether the lab destroyed the part of a disk that held the update, and it never turned up again.
+fn went_with_disk(evidence: &Evidence, id: UpdateId, update: &Acceptance) -> bool {
+    let mut erased = evidence.seen.episodes.iter().flat_map(|episode| &episode.erased_us);
+    erased.any(|(station, span)| {
+        *station == id.origin.index()
+            && span.contains(&update.at_us)
+            && update.last_held_us < span.end
+    })
+}
+
+/// Checks that the rounds have no gap, and name only real updates. Gives those that they name twice.
+fn check_chain(evidence: &Evidence, check: &mut Check) -> BTreeSet<UpdateId> {
+    let attacks = evidence.seen.episodes.iter().filter(|e| e.fault.kind == Kind::Hostile);
+    let liars: BTreeSet<usize> = attacks.flat_map(|episode| episode.targets.clone()).collect();
+    let (records, mut twice, mut last) = (evidence.records, BTreeSet::new(), Round(0));
+    for seal in records.seals() {
+        let round = seal.round;
+        if round != std::mem::replace(&mut last, round) + 1 {
+            check.fail(format_args!("no station recorded the round before {round}"));
+        }
+        let mut named = BTreeSet::new();
+        for id in seal.manifest.iter().map(|entry| entry.id) {
+            let first = records.verdicts[&id].0;
+            if !named.insert(id) || first != round {
+                twice.insert(id);
+                check.fail(format_args!("{id} is in round {first}, and again in round {round}"));
+            }
+            // A hostile station can make up updates of its own, within its allowance.
+            if records.acceptance(id).is_none() && !liars.contains(&id.origin.index()) {
+                check.fail(format_args!(
+                    "{id} is in round {round}, and its origin never accepted it"
+                ));
+            }
+        }
+    }
+    twice
+}
+
+/// Checks that the station took the rounds in order. Gives those that it applied to a state that
+/// already had them. A restart goes back to a checkpoint, so rounds after that are due again.
+fn repeated_rounds(
+    station: usize,
+    record: &Record,
+    fragments: u32,
+    check: &mut Check,
+) -> Vec<Round> {
+    let (mut books, mut stepped, mut repeated) = (Round(0), BTreeMap::new(), Vec::new());
+    for progress in &record.progress {
+        match *progress {
+            Progress::Started => (books, stepped) = (Round(0), BTreeMap::new()),
+            Progress::Restored(round) => books = round,
+            Progress::Applied(round) => {
+                if round != books + 1 {
+                    check.fail(format_args!(
+                        "station {station} applied round {round} after {books}"
+                    ));
+                }
+                repeated.extend((round <= books).then_some(round));
+                books = round;
+            }
+            Progress::Stepped(round, _) => {
+                let before = stepped.insert(round.0 % u64::from(fragments), round);
+                if before.is_some_and(|before| before >= round) {
+                    check.fail(format_args!("station {station} took round {round}'s step again"));
+                    repeated.push(round);
+                }
+            }
+        }
+    }
+    repeated
+}

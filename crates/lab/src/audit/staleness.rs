@@ -1,0 +1,50 @@
+//! Promise 3: an old update is down-weighted or refused, by one rule, and each refusal is visible.
+
+use relaywood_proto::{Entry, Round, StationId, Verdict};
+use serde::Serialize;
+
+use super::{Check, Evidence};
+
+/// An update that was refused.
+#[derive(Clone, Debug, Serialize)]
+pub struct Refusal {
+    pub origin: StationId,
+    pub id: String,
+    pub round: Round,
+    pub age_sweeps: u32,
+    pub reason: String,
+}
+
+/// Works out every verdict afresh, from the base that the origin recorded at acceptance.
+pub fn check(evidence: &Evidence) -> (Vec<Refusal>, Check) {
+    let mut check = Check::new("staleness", "old updates are down-weighted or refused by the rule");
+    let (limits, mut refusals) = (&evidence.scenario.limits, Vec::new());
+    for seal in evidence.records.seals().filter(|seal| !seal.manifest.is_empty()) {
+        let round = seal.round;
+        let Some(terms) = seal.terms else {
+            check.fail(format_args!("round {round} has verdicts and no limits"));
+            continue;
+        };
+        let bound = limits.staleness_bound.unwrap_or(terms.staleness_bound);
+        let refuse_after = limits.refuse_after.unwrap_or(terms.refuse_after);
+        for &Entry { id, verdict } in &seal.manifest {
+            if let Verdict::Refused { age } = verdict {
+                let reason = format!("older than the limit of {refuse_after} sweeps");
+                let (origin, id) = (id.origin, id.to_string());
+                refusals.push(Refusal { origin, id, round, age_sweeps: age, reason });
+            }
+            let Some(update) = evidence.records.acceptance(id) else { continue };
+            let due = match (round.since(update.base) / u64::from(evidence.fragments)) as u32 {
+                age if age > refuse_after => Verdict::Refused { age },
+                age if age > bound => Verdict::DownWeighted { age },
+                _ => Verdict::Full,
+            };
+            if verdict != due {
+                check.fail(format_args!("{id} is {verdict:?} in round {round}, and not {due:?}"));
+            } else if update.fragment != seal.fragment {
+                check.fail(format_args!("{id} is in round {round}, of another fragment"));
+            }
+        }
+    }
+    (refusals, check)
+}

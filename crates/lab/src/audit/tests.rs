@@ -1,0 +1,280 @@
+//! A small, sound run is made up, and then doctored. Each lie must be caught by its checker.
+
+use relaywood_optim::Scale;
+use relaywood_proto::{Entry, FragmentId, Incarnation, Round, Terms, UpdateId, Verdict};
+use relaywood_station::record::{Applied, Fact, Line, Logged};
+
+use super::*;
+use crate::faults::Episode;
+use crate::run::Watch;
+use crate::scenario::{Fault, Kind, Target};
+
+const STATIONS: usize = 3;
+const ROUNDS: u64 = 300;
+const MS: u64 = 1_000;
+const GO_US: u64 = 1_000_000 * MS;
+
+struct Run {
+    lines: Vec<Vec<Line>>,
+    seen: Observed,
+    models: Vec<Option<Digest>>,
+    accuracy: f32,
+}
+
+fn id(station: usize, round: u64) -> UpdateId {
+    let origin = StationId(station as u32);
+    UpdateId { origin, incarnation: Incarnation(7), sequence: round as u32 - 1 }
+}
+
+fn accepted(id: UpdateId, base: u64) -> Fact {
+    let (fragment, base) = (FragmentId(0), Round(base));
+    Fact::Accepted(Logged { id, fragment, base, grid: 1.0, checksum: 5, values: None, len: 1 })
+}
+
+fn full(id: UpdateId) -> Entry {
+    Entry { id, verdict: Verdict::Full }
+}
+
+fn seal(round: u64) -> Applied {
+    let scale = Scale { grid: 1.0, clip: 1.0 };
+    Applied {
+        round: Round(round),
+        fragment: FragmentId(0),
+        manifest: (0..STATIONS).map(|station| full(id(station, round))).collect(),
+        stations: STATIONS as u32,
+        terms: Some(Terms { scale, cap: 1.0, staleness_bound: 10, refuse_after: 20 }),
+        step: None,
+        sum: Digest::default(),
+        checksum: 15,
+        state: Digest::default(),
+        seal: Digest::default(),
+        elapsed_ms: 100 * round,
+        period_us: 100_000,
+        signer: StationId(0),
+        amendments: Vec::new(),
+        sum_bytes: None,
+    }
+}
+
+/// Every 100 ms each station accepts an update. Station `s` applies its seal `30 + 10 s` ms later.
+fn sound_run() -> Run {
+    let record = |station: usize| {
+        let of_round = move |round: u64| {
+            let (id, at_us) = (id(station, round), GO_US + 100 * MS * round);
+            let offered =
+                Fact::Offered { round: Round(round), manifest: vec![full(id)], checksum: 5 };
+            let applied_us = at_us + (30 + 10 * station as u64) * MS;
+            [
+                Line { at_us, fact: accepted(id, round - 1) },
+                Line { at_us, fact: offered },
+                Line { at_us: applied_us, fact: Fact::Applied(Box::new(seal(round))) },
+                Line { at_us: applied_us, fact: Fact::Stepped { round: Round(round), moved: 0.5 } },
+            ]
+        };
+        (1..=ROUNDS).flat_map(of_round).collect()
+    };
+    let (halt_us, end_us) = (GO_US + 100 * MS * ROUNDS, GO_US + 200 * MS * ROUNDS);
+    let (live, mut watch) = (vec![true; STATIONS], Watch::new(STATIONS));
+    watch.diameters = vec![2.0];
+    let seen = Observed { go_us: GO_US, halt_us, end_us, live, watch, ..Observed::default() };
+    let models = vec![Some(Digest::default()); STATIONS];
+    Run { lines: (0..STATIONS).map(record).collect(), seen, models, accuracy: 79.0 }
+}
+
+impl Run {
+    fn audit(&self) -> Audit {
+        let text = format!("duration_s = 30\n[stations]\ncount = {STATIONS}");
+        let lines = |station: usize| Ok(self.lines[station].iter().cloned().map(Ok));
+        Audit::of(&Evidence {
+            scenario: &Scenario::parse(&text, &[]).unwrap(),
+            fragments: 1,
+            norm_bound: 1.0,
+            founding_council: &[0, 1, 2].map(StationId),
+            seen: &self.seen,
+            records: &Records::read(STATIONS, lines).unwrap(),
+            models: &self.models,
+            accuracy: self.accuracy,
+            baseline_accuracy: Some(80.0),
+        })
+    }
+
+    fn broken(&self) -> Vec<&'static str> {
+        let checks = self.audit().checks.into_iter();
+        checks.filter(|check| check.held == Some(false)).map(|check| check.name).collect()
+    }
+
+    /// One of a round's four lines in a station's record.
+    fn fact(&mut self, station: usize, round: usize, which: usize) -> &mut Fact {
+        &mut self.lines[station][4 * (round - 1) + which].fact
+    }
+
+    /// Changes a seal in the same way at every station.
+    fn reseal(&mut self, round: usize, change: impl Fn(&mut Applied)) {
+        for station in 0..STATIONS {
+            let Fact::Applied(seal) = self.fact(station, round, 2) else { unreachable!() };
+            change(seal);
+        }
+    }
+
+    /// Station 2 hears no seal from `from_s` to `to_s`, and then all that it missed.
+    fn starve(&mut self, from_s: u64, to_s: u64) {
+        let silence = GO_US + from_s * 1000 * MS..GO_US + to_s * 1000 * MS;
+        let seals = self.lines[2].iter_mut().filter(|line| matches!(line.fact, Fact::Applied(_)));
+        seals
+            .filter(|line| silence.contains(&line.at_us))
+            .for_each(|line| line.at_us = silence.end);
+    }
+
+    fn strike(&mut self, kind: Kind, station: usize, from_s: u64, to_s: u64) -> &mut Episode {
+        let (age_s, mbit, attack) = (None, None, None);
+        self.seen.episodes.push(Episode {
+            fault: Fault {
+                at_s: 0.0,
+                for_s: None,
+                kind,
+                target: Target::MidTree,
+                age_s,
+                mbit,
+                attack,
+            },
+            is_churn: false,
+            targets: vec![station],
+            cut_off: Vec::new(),
+            start_us: GO_US + from_s * 1000 * MS,
+            end_us: GO_US + to_s * 1000 * MS,
+            erased_us: Vec::new(),
+        });
+        self.seen.episodes.last_mut().unwrap()
+    }
+
+    /// Station 2 accepts one more update, 5.5 s in, and no seal names it.
+    fn drop_an_update(&mut self) {
+        self.lines[2].push(Line { at_us: GO_US + 5_500 * MS, fact: accepted(id(2, 999), 1) });
+    }
+}
+
+#[test]
+fn a_sound_run_passes_and_is_timed_to_its_last_station() {
+    let audit = sound_run().audit();
+    assert!(audit.passed(), "{:#?}", audit.checks);
+    assert_eq!(audit.updates, Updates { accepted: 900, applied: 900, ..Updates::default() });
+    assert_eq!((audit.delivery_ms.count, audit.delivery_ms.max), (900, 50.0));
+}
+
+#[test]
+fn an_update_in_no_seal_is_lost_unless_the_lab_killed_or_erased_it() {
+    let mut run = sound_run();
+    run.drop_an_update();
+    assert_eq!(run.audit().updates.lost, 1);
+    assert_eq!(run.broken(), ["exactly_once", "delivery"]);
+
+    // The old disk was copied after the update was accepted, so it is no excuse.
+    run.strike(Kind::Rollback, 2, 7, 8).erased_us =
+        vec![(2, GO_US + 6_000 * MS..GO_US + 7_000 * MS)];
+    assert_eq!(run.audit().updates.lost, 1);
+    run.seen.live[2] = false;
+    assert_eq!(run.audit().updates.held_by_dead_origin, 1);
+    run.seen.episodes[0].erased_us[0].1.start = GO_US;
+    assert_eq!(run.audit().updates.lost_with_disk, 1);
+}
+
+#[test]
+fn an_update_in_two_seals_is_a_duplicate() {
+    let mut run = sound_run();
+    run.reseal(9, |seal| seal.manifest.push(full(id(1, 8))));
+    assert_eq!(run.audit().updates.duplicated, 1);
+    assert!(run.broken().contains(&"exactly_once"));
+}
+
+#[test]
+fn a_round_applied_twice_is_caught_unless_the_station_went_back() {
+    let mut run = sound_run();
+    let again = run.lines[1][4 * 8 + 2].clone();
+    run.lines[1].insert(4 * 9, again.clone());
+    assert_eq!((run.broken(), run.audit().updates.duplicated), (vec!["exactly_once"], 3));
+    run.lines[1]
+        .insert(4 * 9, Line { fact: Fact::Restored { round: Round(8), from: None }, ..again });
+    assert!(run.audit().passed());
+}
+
+#[test]
+fn skipped_forked_and_invented_rounds_are_caught() {
+    let lies: [fn(&mut Run); 3] = [
+        |run| *run.fact(1, 9, 2) = Fact::Stop,
+        |run| *run.fact(1, 9, 2) = Fact::Applied(Box::new(Applied { stations: 9, ..seal(9) })),
+        |run| *run.fact(1, 9, 0) = Fact::Stop,
+    ];
+    for lie in lies {
+        let mut run = sound_run();
+        lie(&mut run);
+        assert_eq!(run.broken(), ["exactly_once"]);
+    }
+}
+
+#[test]
+fn a_sum_must_match_the_offers_and_the_offers_the_updates() {
+    let mut run = sound_run();
+    run.reseal(9, |seal| seal.checksum += 1);
+    assert_eq!(run.broken(), ["checksums"]);
+    let Fact::Offered { checksum, .. } = run.fact(1, 9, 1) else { unreachable!() };
+    *checksum += 1;
+    assert_eq!(run.broken(), ["checksums"]);
+}
+
+#[test]
+fn an_old_update_at_full_weight_is_caught_and_a_refusal_is_listed() {
+    let mut run = sound_run();
+    *run.fact(1, 50, 0) = accepted(id(1, 50), 29);
+    assert_eq!(run.broken(), ["staleness"]);
+
+    let refused = Entry { id: id(1, 50), verdict: Verdict::Refused { age: 21 } };
+    run.reseal(50, |seal| (seal.manifest[1], seal.checksum) = (refused, 10));
+    *run.fact(1, 50, 1) = Fact::Offered { round: Round(50), manifest: vec![refused], checksum: 0 };
+    let audit = run.audit();
+    assert!(audit.passed(), "{:#?}", audit.checks);
+    assert_eq!(
+        (audit.refusals[0].id.as_str(), audit.refusals[0].age_sweeps),
+        ("1/00000007/49", 21)
+    );
+}
+
+#[test]
+fn a_late_station_breaks_the_bound_unless_it_was_struck() {
+    let mut run = sound_run();
+    run.starve(10, 20);
+    assert_eq!(run.broken(), ["delivery"]);
+    assert_eq!(run.audit().delivery_ms.max, 10_000.0);
+    run.strike(Kind::Pause, 2, 10, 20);
+    assert!(run.audit().passed());
+    assert_eq!(run.audit().delivery_ms.max, 50.0);
+}
+
+#[test]
+fn repair_lasts_until_the_stations_cut_off_hear_again() {
+    let mut run = sound_run();
+    run.starve(10, 12);
+    run.strike(Kind::Pause, 1, 10, 20).cut_off = vec![2];
+    let audit = run.audit();
+    assert!(audit.passed(), "{:#?}", audit.checks);
+    assert_eq!((audit.repair_ms.max, audit.delivery_in_faults_ms.max), (2_000.0, 2_000.0));
+}
+
+#[test]
+fn each_other_promise_can_be_broken_alone() {
+    type Lie = fn(&mut Run);
+    let lies: [(&str, Lie); 6] = [
+        ("norm_bound", |run| *run.fact(1, 9, 3) = Fact::Stepped { round: Round(9), moved: 1.01 }),
+        ("identical_models", |run| run.models[1] = Some(Digest::of_bytes(b"another"))),
+        ("identical_models", |run| run.models[1] = None),
+        ("accuracy", |run| run.accuracy = 78.9),
+        ("no_crashes", |run| run.seen.failures.push("station 1 ended by itself".into())),
+        ("bystanders", |run| {
+            (run.seen.watch.bystanders.taken, run.seen.watch.bystanders.allowed) = (940.0, 1000.0);
+        }),
+    ];
+    for (name, lie) in lies {
+        let mut run = sound_run();
+        lie(&mut run);
+        assert_eq!(run.broken(), [name]);
+    }
+}

@@ -1,0 +1,97 @@
+//! What the lab and a station's process say to each other, over a socket that is its standard input.
+
+use std::io::{self, Read, Write};
+use std::os::unix::net::UnixStream;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use relaywood_proto::{Genesis, Round};
+use relaywood_task::Mlp;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::folder::Folder;
+use crate::network::Addresses;
+use crate::scenario::Attack;
+
+/// The shape of the model.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Shape {
+    pub features: usize,
+    pub hidden: Vec<usize>,
+    pub classes: usize,
+}
+
+impl Shape {
+    pub fn mlp(&self) -> Mlp {
+        Mlp::new(self.features, &self.hidden, self.classes)
+    }
+}
+
+/// The first thing that a station's process is told. It is the same for all of them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Briefing {
+    pub lab_pid: u32,
+    pub genesis: Arc<Genesis>,
+    pub folder: Folder,
+    pub data: PathBuf,
+    pub shape: Shape,
+    pub batch: usize,
+    pub seed: u64,
+    pub steps_per_s: Vec<f64>,
+    pub addresses: Addresses,
+    pub rtt_ms: [f64; 2],
+    pub with_vectors: bool,
+    pub with_heard: bool,
+}
+
+/// From the lab.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Order {
+    /// Start or stop taking steps.
+    Train(bool),
+    /// Start, change or end an attack.
+    Attack(Option<Attack>),
+    /// Answer with your standing, and this number.
+    Report(u64),
+    /// Answer with your sealed model, and this number.
+    Sample(u64),
+    /// Export your sealed model, and answer when that is done.
+    Export,
+    /// Stop cleanly.
+    Stop,
+}
+
+/// To the lab.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Reply {
+    Report(u64, Standing),
+    /// A station with a fragment behind has no model.
+    Sample(u64, Option<Vec<f32>>),
+    Exported,
+}
+
+/// What the lab needs to know to start a run, and to end it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Standing {
+    pub round: Round,
+    /// It has the whole model, and a path to the leader.
+    pub joined: bool,
+    /// None of its updates is waiting, and its model has stopped moving.
+    pub drained: bool,
+    /// Updates accepted since its start.
+    pub accepted: u64,
+}
+
+pub fn send(mut socket: &UnixStream, value: &impl Serialize) -> io::Result<()> {
+    let bytes = postcard::to_stdvec(value).map_err(io::Error::other)?;
+    socket.write_all(&[&(bytes.len() as u32).to_le_bytes()[..], &bytes].concat())
+}
+
+pub fn receive<T: DeserializeOwned>(mut socket: &UnixStream) -> io::Result<T> {
+    let mut len = [0; 4];
+    socket.read_exact(&mut len)?;
+    let mut bytes = vec![0; u32::from_le_bytes(len) as usize];
+    socket.read_exact(&mut bytes)?;
+    postcard::from_bytes(&bytes).map_err(io::Error::other)
+}

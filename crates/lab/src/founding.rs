@@ -1,0 +1,136 @@
+//! Everything that is settled before the first process starts.
+
+use std::net::TcpListener;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use relaywood_proto::{Genesis, Roster, Settings, Station, StationId, Trust};
+use relaywood_station::{Identity, prepare_state};
+use relaywood_task::{Synthetic, Task};
+
+use crate::control::{Briefing, Shape};
+use crate::faults::Script;
+use crate::folder::Folder;
+use crate::network::Addresses;
+use crate::scenario::{Draw, Scenario};
+use crate::{Options, cluster};
+
+/// Every station holds several copies of the model, and they all share one machine.
+const MAX_PARAMETERS_IN_ALL: usize = 1 << 32;
+
+/// A run that is ready to start.
+pub struct Founding {
+    pub briefing: Briefing,
+    pub task: Task,
+    pub draws: Vec<Draw>,
+    pub script: Script,
+    /// These keep other labs off the run's addresses and out of its folder.
+    _leases: (TcpListener, std::fs::File),
+}
+
+/// The scenario's data, and the model that suits it.
+pub fn load_task(scenario: &Scenario) -> Result<(Task, Shape)> {
+    let (stations, regions) = (scenario.stations.count, scenario.stations.regions);
+    let task = match &scenario.data.path {
+        Some(path) => Task::load(path, stations)?,
+        None => {
+            let (alpha, seed) = (scenario.data.alpha, scenario.seed);
+            Synthetic { stations, regions, alpha, seed }.generate()
+        }
+    };
+    let (features, classes) = (task.test.features(), task.test.classes());
+    let shape = Shape { features, hidden: scenario.model.hidden.clone(), classes };
+    let parameters = shape.mlp().parameters();
+    ensure!(
+        parameters.saturating_mul(stations) <= MAX_PARAMETERS_IN_ALL,
+        "{stations} models of {parameters} parameters will not fit on one machine; lower \
+         `model.hidden` or `stations.count`"
+    );
+    let fragments = scenario.protocol.fragments.unwrap_or(1) as usize;
+    ensure!(fragments <= parameters, "`protocol.fragments` exceeds the model's size; lower it");
+    Ok((task, shape))
+}
+
+impl Founding {
+    /// Makes the data, the keys, the genesis and every station's first disk.
+    pub fn new(scenario: &Scenario, options: &Options) -> Result<Founding> {
+        cluster::allow_descriptors(scenario.stations.count)?;
+        let (task, shape) = load_task(scenario)?;
+        let folder = Folder(options.out.clone());
+        let claim = folder.claim(scenario.data.path.is_none())?;
+        let data = scenario.data.path.clone().unwrap_or(folder.file("data"));
+        if scenario.data.path.is_none() {
+            task.save(&data)?;
+        }
+        let (addresses, lease) = Addresses::lease()?;
+        let draws = scenario.draws();
+        let identities: Vec<_> = draws.iter().map(|_| Identity::generate()).collect();
+        let roster = roster(&draws, &identities, addresses);
+        let weights = shape.mlp().init(scenario.seed);
+        shape.mlp().export(&weights, &folder.file("initial.safetensors"))?;
+        let settings = settings(scenario, &weights, &roster);
+
+        let found = |absent: &[usize]| {
+            let present = |id: StationId| !absent.contains(&id.index());
+            Genesis::new(scenario.name.clone(), settings.clone(), roster.clone(), &weights, present)
+        };
+        let script = Script::new(scenario, &draws, &found(&[]));
+        let genesis = Some(found(&script.late_joiners())).filter(|run| !run.council.is_empty());
+        let genesis = Arc::new(genesis.unwrap_or_else(|| found(&[])));
+        prepare_disks(&folder, &genesis, &identities)?;
+
+        let briefing = Briefing {
+            lab_pid: std::process::id(),
+            genesis,
+            folder,
+            data,
+            shape,
+            batch: scenario.model.batch,
+            seed: scenario.seed,
+            steps_per_s: draws.iter().map(|draw| draw.steps_per_s).collect(),
+            addresses,
+            rtt_ms: scenario.stations.rtt_ms,
+            with_vectors: options.with_vectors,
+            with_heard: options.with_heard,
+        };
+        Ok(Founding { briefing, task, draws, script, _leases: (lease, claim) })
+    }
+}
+
+fn roster(draws: &[Draw], identities: &[Identity], addresses: Addresses) -> Roster {
+    let station = |(index, draw): (usize, &Draw)| Station {
+        name: format!("station-{index:04}"),
+        key: identities[index].public_key(),
+        region: draw.region,
+        address: Some(addresses.of(index).to_string()),
+        link_mbit: draw.link_mbit as f32,
+        trust: if draw.partly_trusted { Trust::Partial } else { Trust::Full },
+    };
+    Roster(draws.iter().enumerate().map(station).collect())
+}
+
+fn settings(scenario: &Scenario, weights: &[f32], roster: &Roster) -> Settings {
+    let Scenario { limits, protocol, model, .. } = scenario;
+    let mut settings = Settings::new(weights, roster, model.lr, scenario.duration_s as f32);
+    settings.model = format!("an MLP with hidden layers {:?}", model.hidden);
+    settings.layout.fragments = protocol.fragments.unwrap_or(settings.layout.fragments);
+    settings.norm_bound = limits.norm_bound.unwrap_or(settings.norm_bound);
+    settings.staleness_bound = limits.staleness_bound;
+    settings.refuse_after = limits.refuse_after;
+    settings.round_ms = protocol.round_ms;
+    settings.council_size = protocol.council_size;
+    settings.relaying = protocol.relaying;
+    settings.min_diameter = scenario.tree.min_diameter;
+    settings
+}
+
+fn prepare_disks(folder: &Folder, genesis: &Genesis, identities: &[Identity]) -> Result<()> {
+    use rayon::prelude::*;
+    identities.par_iter().enumerate().try_for_each(|(station, identity)| {
+        let home = folder.station(station);
+        std::fs::create_dir_all(&home)
+            .with_context(|| format!("cannot make {}", home.display()))?;
+        identity.save(&folder.key(station))?;
+        Ok(prepare_state(&folder.state(station), genesis, StationId(station as u32))?)
+    })
+}

@@ -1,0 +1,93 @@
+//! One station's process: a real station on the lab's network, with a paced trainer.
+
+mod pace;
+
+use std::os::fd::AsFd;
+use std::os::unix::net::UnixStream;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+
+use anyhow::{Context, Result, bail, ensure};
+use relaywood_proto::Event;
+use relaywood_station::{Config, Identity, Station};
+use rustix::process::{Signal, set_parent_process_death_signal};
+
+use crate::control::{Briefing, Order, Reply, Standing, receive, send};
+use crate::network::Network;
+use crate::panel::{Panel, Row};
+use pace::PacedTrainer;
+
+/// Runs station number `me` of the lab that started this process, until the lab stops it.
+pub fn run_station(me: usize) -> Result<()> {
+    // The kernel then kills this process when the lab dies, even if it is paused.
+    set_parent_process_death_signal(Some(Signal::KILL))?;
+    let lab = UnixStream::from(std::io::stdin().as_fd().try_clone_to_owned()?);
+    let briefing: Briefing = receive(&lab).context("only `relaywood lab run` starts stations")?;
+    ensure!(std::os::unix::process::parent_id() == briefing.lab_pid, "the lab has gone");
+
+    let panel = Arc::new(Panel::open(&briefing.folder.panel(), briefing.steps_per_s.len())?);
+    let station = Station::start(configure(&briefing, me, &panel)?)?;
+    let training = Arc::new(AtomicBool::new(false));
+    let trainer =
+        PacedTrainer::new(&briefing, me, station.trainer(), panel)?.spawn(training.clone())?;
+    loop {
+        ensure!(!trainer.is_finished(), "the trainer has stopped");
+        match receive(&lab)? {
+            Order::Train(on) => {
+                training.store(on, Ordering::Relaxed);
+                thread::Thread::unpark(trainer.thread());
+            }
+            Order::Attack(None) => {}
+            Order::Attack(Some(attack)) => bail!("this build has no {attack:?} attack"),
+            Order::Report(number) => send(&lab, &Reply::Report(number, standing(&station)?))?,
+            Order::Sample(number) => {
+                let weights = station.sealed_model()?.map(|(_, weights)| weights);
+                send(&lab, &Reply::Sample(number, weights))?;
+            }
+            Order::Export => {
+                if let Some((_, weights)) = station.sealed_model()? {
+                    briefing.shape.mlp().export(&weights, &briefing.folder.model(me))?;
+                }
+                send(&lab, &Reply::Exported)?;
+            }
+            Order::Stop => return Ok(station.stop()?),
+        }
+    }
+}
+
+fn configure(briefing: &Briefing, me: usize, panel: &Arc<Panel>) -> Result<Config> {
+    let Briefing { folder, addresses, rtt_ms, .. } = briefing;
+    let identity = Identity::load(&folder.key(me))?;
+    let mut config =
+        Config::new(briefing.genesis.clone(), identity, folder.state(me), folder.record(me));
+    config.weights = Some(briefing.shape.mlp().init(briefing.seed));
+    config.transport =
+        Arc::new(Network { panel: panel.clone(), addresses: *addresses, me, rtt_ms: *rtt_ms });
+    config.record_vectors = briefing.with_vectors;
+    config.record_heard = briefing.with_heard;
+    let panel = panel.clone();
+    config.observer = Some(Box::new(move |event| show(event, &panel.rows()[me])));
+    Ok(config)
+}
+
+/// Keeps the station's place in the tree where the lab can see it.
+fn show(event: &Event, row: &Row) {
+    match event {
+        Event::Parent { parent, .. } => row.set_parent(*parent),
+        Event::Leading(leading) => row.leading.set(u64::from(*leading)),
+        Event::Applied { seal, .. } => row.round.set(seal.round.0),
+        _ => {}
+    }
+}
+
+fn standing(station: &Station) -> Result<Standing> {
+    let status = station.status()?;
+    let node = status.node;
+    Ok(Standing {
+        round: node.round,
+        joined: node.rooted && node.whole,
+        drained: node.whole && node.waiting == 0 && node.at_rest,
+        accepted: status.accepted,
+    })
+}

@@ -1,0 +1,105 @@
+//! A trainer that is as slow as the machine that it stands for.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use relaywood_station::Error;
+use relaywood_task::{Dataset, shard_path};
+
+use crate::control::Briefing;
+use crate::panel::Panel;
+
+/// The most lateness in waking that the next step makes up for. Any more is time lost.
+const MAX_OVERSLEEP: Duration = Duration::from_millis(10);
+const NO_MODEL_POLL: Duration = Duration::from_millis(20);
+
+pub struct PacedTrainer {
+    station: relaywood_station::Trainer,
+    mlp: relaywood_task::Trainer,
+    shard: Dataset,
+    step: Duration,
+    weights: Vec<f32>,
+    gradient: Vec<f32>,
+    panel: Arc<Panel>,
+    me: usize,
+}
+
+/// When a step that starts at `now` ends, if the one before was due to end at `due`. Counting from
+/// `due` keeps the sleeps' errors from adding up, and never gets ahead of the station's speed.
+fn next_due(due: Instant, now: Instant, step: Duration) -> Instant {
+    (due + step).max(now + step - MAX_OVERSLEEP.min(step / 2))
+}
+
+impl PacedTrainer {
+    pub fn new(
+        briefing: &Briefing,
+        me: usize,
+        station: relaywood_station::Trainer,
+        panel: Arc<Panel>,
+    ) -> Result<PacedTrainer> {
+        let mlp = briefing.shape.mlp();
+        // A restarted station must not go through the same minibatches again.
+        let seed = briefing.seed.rotate_left(48) ^ panel.rows()[me].steps.get() << 16 ^ me as u64;
+        Ok(PacedTrainer {
+            station,
+            mlp: relaywood_task::Trainer::new(&mlp, briefing.batch, seed),
+            shard: Dataset::load(&shard_path(&briefing.data, me))?,
+            step: Duration::from_secs_f64(1.0 / briefing.steps_per_s[me]),
+            weights: vec![0.0; mlp.parameters()],
+            gradient: vec![0.0; mlp.parameters()],
+            panel,
+            me,
+        })
+    }
+
+    /// Trains on a thread of its own, from when `training` is set until it is cleared.
+    pub fn spawn(mut self, training: Arc<AtomicBool>) -> std::io::Result<JoinHandle<()>> {
+        thread::Builder::new().name("trainer".into()).spawn(move || {
+            loop {
+                thread::park();
+                if let Err(error) = self.train(&training) {
+                    return eprintln!("{error}");
+                }
+            }
+        })
+    }
+
+    fn train(&mut self, training: &AtomicBool) -> Result<(), Error> {
+        let mut due = Instant::now() + self.step.mul_f64(rand::random());
+        thread::sleep(due.saturating_duration_since(Instant::now()));
+        while training.load(Ordering::Relaxed) {
+            let start = Instant::now();
+            if !self.station.read(&mut self.weights)? {
+                thread::sleep(NO_MODEL_POLL);
+                due = Instant::now();
+                continue;
+            }
+            due = next_due(due, start, self.step);
+            let loss = self.mlp.gradient(&self.weights, &self.shard, &mut self.gradient);
+            thread::sleep(due.saturating_duration_since(Instant::now()));
+            if training.load(Ordering::Relaxed) {
+                match self.station.submit(&self.gradient, loss) {
+                    // A model that has diverged shows in its accuracy.
+                    Ok(()) | Err(Error::NotFinite) => self.panel.rows()[self.me].steps.add(1),
+                    Err(error) => return Err(error),
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_late_wake_costs_nothing_and_a_pause_earns_no_burst() {
+        let (due, ms) = (Instant::now(), Duration::from_millis);
+        assert_eq!(next_due(due, due + ms(3), ms(100)), due + ms(100));
+        assert_eq!(next_due(due, due + ms(5000), ms(100)), due + ms(5090));
+    }
+}

@@ -136,6 +136,10 @@ fn write_message(f: &mut fmt::Formatter, message: &Message) -> fmt::Result {
         }
         Message::Books { edge, seal, .. } => write!(f, "Books {edge:?} {}", seal.round),
         Message::Image { edge, fragment, .. } => write!(f, "Image {edge:?} {fragment:?}"),
-        other => write!(f, "{:.300}", format!("{other:?}")),
+        other => {
+            let noise = ["Council(CouncilMessage(", "Raft(RaftMessage ", "Position ", "StationId"];
+            let text = noise.iter().fold(format!("{other:?}"), |text, word| text.replace(word, ""));
+            write!(f, "{text:.260}")
+        }
     }
 }

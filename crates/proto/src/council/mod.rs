@@ -367,7 +367,9 @@ impl Council {
             }
             // This replaces the library's own draw, which a seed could not replay.
             let turn = ELECTION_TICKS + 1 + rank * STAGGER_TICKS;
-            raft.set_randomized_election_timeout(if fit { turn } else { usize::MAX - 1 });
+            // A lone voter wins at once, and the library would panic if its log were not synced.
+            let stands = fit && raft.raft_log.persisted == raft.raft_log.last_index();
+            raft.set_randomized_election_timeout(if stands { turn } else { usize::MAX - 1 });
             self.raft.tick();
         }
     }

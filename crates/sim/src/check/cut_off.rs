@@ -42,7 +42,8 @@ impl Exile {
     /// A station that was at work when the partition began must accept something behind it.
     fn check(&self, station: StationId, now: Micros) -> Checked {
         let (from, until) = self.span;
-        let working = self.settled_at.is_some_and(|at| at + SECOND > from);
+        let working =
+            self.accepted_at.is_some() && self.settled_at.is_some_and(|at| at + SECOND > from);
         let judged = working && self.excused_until < from && from + self.patience < now.min(until);
         require!(!judged || self.accepted_at > Some(from), "station {station} stopped accepting");
         Ok(())

@@ -102,9 +102,12 @@ struct Port {
 }
 
 impl Port {
-    fn transit(&self, now: Micros, bytes: usize) -> Micros {
-        let mbit = if now < self.slow.1 { self.slow.0 } else { self.mbit };
-        (bytes as f32 * 8.0 / mbit) as Micros
+    /// When a transfer that begins at `start` ends. It speeds up as soon as a slow spell is over.
+    fn finish(&self, start: Micros, bytes: usize) -> Micros {
+        let (bits, (slow_mbit, slow_until)) = (bytes as f32 * 8.0, self.slow);
+        let slow_bits = bits.min((slow_until - start).max(0) as f32 * slow_mbit);
+        let slow_span = if slow_bits > 0.0 { slow_bits / slow_mbit } else { 0.0 };
+        start + (slow_span + (bits - slow_bits) / self.mbit) as Micros
     }
 }
 
@@ -178,15 +181,15 @@ impl Network {
     pub fn send(&mut self, agenda: &mut Agenda, end: End, message: Message, bytes: usize) {
         let Some((from, to)) = self.route(end) else { return };
         let (now, lane) = (agenda.now(), message.lane());
-        let [up, down] = [from, to].map(|id| self.ports[id.index()].transit(now, bytes));
-        let mut leaves = now + up.max(down);
+        let finish = |ports: &[Port], id: StationId, start| ports[id.index()].finish(start, bytes);
+        let mut leaves = finish(&self.ports, from, now).max(finish(&self.ports, to, now));
         if lane == Lane::Bulk {
-            let port = &mut self.ports[from.index()];
-            port.free_at = port.free_at.max(now) + up;
-            leaves = port.free_at;
-            let Some(socket) = self.socket(end) else { return };
-            socket.free_at = leaves.max(socket.free_at.max(now) + down);
-            leaves = socket.free_at;
+            // Bulk messages queue for the sender's link, and for the receiver's on each connection.
+            let sent = finish(&self.ports, from, self.ports[from.index()].free_at.max(now));
+            self.ports[from.index()].free_at = sent;
+            let start = self.socket(end).map_or(now, |socket| socket.free_at.max(now));
+            leaves = sent.max(finish(&self.ports, to, start));
+            self.socket(end).into_iter().for_each(|socket| socket.free_at = leaves);
             agenda.add(leaves, Action::Leave(end));
         }
         self.launch(agenda, end, News::Message(message), leaves, lane);

@@ -25,6 +25,8 @@ const MAX_WEIGHTED: usize = 16;
 pub(crate) const MAX_OFFERED: usize = 64;
 /// The log is rewritten once it holds this much that is settled, and more of that than of the rest.
 const SLACK_BYTES: usize = 2 << 20;
+/// A settled update counts for at least this much, as every restart has to go through them all.
+const LEAST_SETTLED_BYTES: usize = SLACK_BYTES / 128;
 
 #[derive(Serialize, Deserialize)]
 enum Record {
@@ -200,7 +202,7 @@ impl Outbox {
             effects.event(Event::Settled { id, outcome: listed.or(offer) });
             outcome.sealed = true;
             self.waiting_bytes -= size(update);
-            self.settled_bytes += size(update);
+            self.settled_bytes += size(update).max(LEAST_SETTLED_BYTES);
             false
         });
         if self.settled_bytes > SLACK_BYTES.max(self.waiting_bytes) {

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::ids::{micros, seconds};
 use crate::layout::NOMINAL_BITS;
+use crate::links::BEAT;
 use crate::relay::{Open, Sum};
 use crate::replica::{Fragment, Replica};
 use crate::schedule::MAX_PERIOD;
@@ -59,6 +60,8 @@ pub(crate) struct Sealer {
     clock_zero: Micros,
     /// When a round last had a vector in it.
     fed_at: Micros,
+    /// The last round that had a higher cap, or may have had under another leader.
+    cap_fell_at: Round,
 }
 
 impl Sealer {
@@ -75,6 +78,7 @@ impl Sealer {
             round_bytes: chain.layout().len(FragmentId(0)) as f32 * NOMINAL_BITS / 8.0,
             clock_zero: applied_at - head.map_or(0, |seal| seal.elapsed_ms as Micros * MS),
             fed_at: now,
+            cap_fell_at: chain.horizon(),
         }
     }
 
@@ -136,6 +140,9 @@ impl Sealer {
         let conditions = self.conditions(now, desk, id);
         let new_terms = self.new_terms(desk.settings, &conditions, id);
         amendments.extend(new_terms.map(Amendment::Terms));
+        if new_terms.zip(self.tip.latest_terms()).is_some_and(|(new, old)| new.cap < old.cap) {
+            self.cap_fell_at = self.tip.horizon();
+        }
         let has_terms = new_terms.or(self.tip.latest_terms()).is_some();
         let window = if has_terms { self.window(desk.report) } else { 0 };
         let mut seal = Seal {
@@ -223,13 +230,17 @@ impl Sealer {
         let reach = self.tip.books().marks[id.index()].step.reach();
         let within_bound = settings.norm_bound * now.stations as f32 / reach.max(f32::MIN_POSITIVE);
         let wanted = (2.0 * scale.clip * slowest_mass).min(within_bound);
+        let cap_age = self.tip.layout().age(self.cap_fell_at, self.tip.round());
         let cap = match current.map(|terms| terms.cap) {
             _ if settings.norm_bound.is_infinite() => f32::INFINITY,
             Some(cap) if (0.6..1.2).contains(&(wanted / cap)) => cap,
-            // The cap falls slowly, so that updates that are already logged still fit.
-            Some(cap) => wanted.max(0.7 * cap),
+            // An update that is logged already must fit for as long as it has its full weight.
+            Some(cap) if wanted < cap && cap_age <= staleness_bound => cap,
+            Some(cap) => wanted.max(0.75 * cap),
             None => wanted,
         };
+        // Rounding to the grid must not by itself carry an offer over the cap.
+        let cap = cap.max(4.0 * scale.grid * (now.fragment_len as f32).sqrt());
         Some(Terms { scale, cap, staleness_bound, refuse_after })
             .filter(|terms| Some(*terms) != current)
     }
@@ -246,8 +257,13 @@ impl Sealer {
         }
         // Offers are already on their way by the old schedule, so rounds shorten only gradually.
         let Schedule { round, at, period } = self.schedule;
-        let least = if proposal.seal.terms.is_some() { period - period / 64 } else { 0 };
-        let period = self.target_period.max(least);
+        // Pulses spread a change several times over in one long round, so those shorten faster.
+        let shortening = (period / 64 * (period / BEAT).max(1)).min(period / 4);
+        let least = if proposal.seal.terms.is_some() { period - shortening } else { 0 };
+        // Restarts and new sponsors wait out the open rounds, so many of those must not become long.
+        let needed = micros(2.5 * desk.report.survey.loop_s(1.0)) + 8 * self.target_period;
+        let most = needed / self.tip.horizon().since(round).max(1) as Micros;
+        let period = self.target_period.min(most.max(period)).max(least);
         // After a hiccup the old schedule, which everyone else has kept, is caught up with.
         let at = if now - at > 4 * period { now + period } else { at + period };
         self.schedule = Schedule { round: round + 1, at, period };

@@ -94,6 +94,7 @@ pub(super) struct Cadence {
     logging_times: Recent,
     /// From a round's close here to its seal's arrival.
     loops: Recent,
+    looped_at: Micros,
     /// The offers in a row that have missed their rounds, and when the first did.
     misses: Option<(u32, Micros)>,
 }
@@ -108,6 +109,7 @@ impl Cadence {
             logging: None,
             logging_times: Recent::default(),
             loops: Recent::default(),
+            looped_at: now,
             misses: None,
         }
     }
@@ -260,7 +262,11 @@ impl Node {
     /// Learns the fate of our offers from the seal that has just been applied.
     pub(super) fn settle_offers(&mut self, manifest: &[Entry]) {
         if let Some(schedule) = self.schedule().filter(|_| self.fence.has_caught_up(&self.chain)) {
-            self.cadence.loops.push(self.now - schedule.close(self.chain.round()));
+            // The seals that were missed in an outage come all at once, and count as one delay.
+            if self.now - self.cadence.looped_at >= schedule.period / 2 {
+                self.cadence.loops.push(self.now - schedule.close(self.chain.round()));
+                self.cadence.looped_at = self.now;
+            }
         }
         let outcome = self.outbox.settle(&self.chain, manifest, &mut self.effects);
         if outcome.sealed {

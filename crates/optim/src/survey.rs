@@ -22,6 +22,8 @@ pub struct Sample {
     pub norm: f32,
     /// The recent training loss.
     pub loss: f32,
+    /// The number of training examples that the station holds.
+    pub rows: f32,
 }
 
 /// Counts of positive values, in bins of equal ratio.

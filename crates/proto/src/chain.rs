@@ -83,7 +83,12 @@ impl Chain {
             marks: genesis.initial.iter().map(mark).collect(),
             ledger: Ledger::default(),
         };
-        Chain { layout: genesis.settings.layout, head: None, head_digest: genesis.digest(), books }
+        Chain {
+            layout: genesis.settings.layout.clone(),
+            head: None,
+            head_digest: genesis.digest(),
+            books,
+        }
     }
 
     /// The chain as of `seal`, if the seal vouches for `books`.

@@ -29,7 +29,7 @@ pub(crate) struct Checkpoints {
 pub(crate) fn load_chain(genesis: &Genesis, records: &[Bytes]) -> Chain {
     let saved = records.first().and_then(|record| {
         let (seal, books): (Arc<Seal>, Books) = postcard::from_bytes(record).ok()?;
-        Chain::resume(genesis.settings.layout, seal, books).ok()
+        Chain::resume(genesis.settings.layout.clone(), seal, books).ok()
     });
     saved.unwrap_or_else(|| Chain::found(genesis))
 }

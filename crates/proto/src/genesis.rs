@@ -47,17 +47,23 @@ pub struct Settings {
 }
 
 impl Settings {
-    /// The defaults for a model that starts at `weights`.
-    pub fn new(weights: &[f32], roster: &Roster, sync_rate: f32, planned_s: f32) -> Settings {
+    /// The defaults for a model that starts at `weights`. See [`Layout::new`] for the `shapes`.
+    pub fn new(
+        weights: &[f32],
+        shapes: &[[usize; 2]],
+        roster: &Roster,
+        sync_rate: f32,
+        planned_s: f32,
+    ) -> Settings {
         let slowest_mbit = roster.iter().map(|(_, s)| s.link_mbit).fold(f32::INFINITY, f32::min);
         let norm = weights.iter().map(|w| f64::from(*w).powi(2)).sum::<f64>().sqrt() as f32;
         Settings {
             model: String::new(),
-            layout: Layout::choose(weights.len(), slowest_mbit),
+            layout: Layout::choose(shapes, slowest_mbit),
             sync_rate,
             planned_s,
             // Far more than an honest round needs, and far less than would erase the model.
-            norm_bound: (norm / 8.0).max(1.0),
+            norm_bound: (norm / 4.0).max(1.0),
             staleness_bound: None,
             refuse_after: None,
             round_ms: None,
@@ -114,6 +120,7 @@ pub(crate) fn first_params(layout: &Layout, weights: &[f32]) -> impl Iterator<It
     layout.fragment_ids().map(move |fragment| {
         let mut part = Vec::with_capacity(layout.len(fragment));
         layout.gather(fragment, weights, &mut part);
-        Params::new(part)
+        let shapes: Vec<_> = layout.strips(fragment).iter().map(|strip| strip.shape).collect();
+        Params::shaped(part, &shapes)
     })
 }

@@ -1,7 +1,9 @@
 //! How the model is cut into fragments, and which round belongs to which.
 
 use std::ops::Range;
+use std::sync::Arc;
 
+use relaywood_optim::{Strip, deal};
 use serde::{Deserialize, Serialize};
 
 use crate::{FragmentId, Round};
@@ -10,28 +12,64 @@ const MAX_FRAGMENT_LEN: usize = 1 << 20;
 /// What one parameter of a sealed sum is assumed to take before any has been measured.
 pub(crate) const NOMINAL_BITS: f32 = 5.0;
 
-/// The model's parameters are one flat list, dealt out to the fragments a block at a time. Every
-/// fragment so gets its share of every layer, and one grid and one clip suit them all.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// The model's parameters are one flat list, dealt out to the fragments in strips of whole rows.
+/// Every fragment so gets a share of many layers, and one grid and one clip suit them all.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Recipe", into = "Recipe")]
 pub struct Layout {
     /// The model's size.
     pub parameters: usize,
     /// The number of fragments, and so of rounds in a sweep.
     pub fragments: u32,
+    shapes: Arc<[[usize; 2]]>,
+    strips: Arc<[Vec<Strip>]>,
+}
+
+/// What is stored of a layout. The rest follows from it.
+#[derive(Serialize, Deserialize)]
+struct Recipe {
+    shapes: Vec<[usize; 2]>,
+    fragments: u32,
+}
+
+impl From<Recipe> for Layout {
+    fn from(recipe: Recipe) -> Layout {
+        Layout::new(&recipe.shapes, recipe.fragments)
+    }
+}
+
+impl From<Layout> for Recipe {
+    fn from(layout: Layout) -> Recipe {
+        Recipe { shapes: layout.shapes.to_vec(), fragments: layout.fragments }
+    }
+}
+
+fn count(shapes: &[[usize; 2]]) -> usize {
+    shapes.iter().map(|[rows, columns]| rows * columns).sum()
 }
 
 impl Layout {
-    /// One fragment if the slowest link carries the model quickly. Otherwise several, so that a hop
-    /// takes only a small part of a sweep.
-    pub fn choose(parameters: usize, slowest_mbit: f32) -> Layout {
-        let transit_s = parameters as f32 * NOMINAL_BITS / (slowest_mbit * 1e6);
-        let for_links = ((transit_s / 0.08) as usize).clamp(1, 8).min(parameters.div_ceil(1024));
-        let fragments = for_links.max(parameters.div_ceil(MAX_FRAGMENT_LEN)).max(1);
-        Layout { parameters, fragments: fragments as u32 }
+    /// For a model whose tensors have these `[outputs, inputs]`, in order. A vector is `[len, 1]`.
+    /// A model with very few rows gets fewer fragments than asked for.
+    pub fn new(shapes: &[[usize; 2]], fragments: u32) -> Layout {
+        let mut strips = deal(shapes, fragments as usize);
+        strips.truncate(strips.iter().filter(|strips| !strips.is_empty()).count().max(1));
+        let (parameters, fragments) = (count(shapes), strips.len() as u32);
+        Layout { parameters, fragments, shapes: shapes.into(), strips: strips.into() }
     }
 
-    fn block_len(&self) -> usize {
-        (self.parameters / self.fragments as usize / 128).clamp(1, 8192)
+    /// One fragment if the slowest link carries the model quickly. Otherwise several, so that a hop
+    /// takes only a small part of a sweep.
+    pub fn choose(shapes: &[[usize; 2]], slowest_mbit: f32) -> Layout {
+        let parameters = count(shapes);
+        let transit_s = parameters as f32 * NOMINAL_BITS / (slowest_mbit * 1e6);
+        let for_links = ((transit_s / 0.08) as usize).clamp(1, 8).min(parameters.div_ceil(1024));
+        Layout::new(shapes, for_links.max(parameters.div_ceil(MAX_FRAGMENT_LEN)) as u32)
+    }
+
+    /// The `[outputs, inputs]` of the model's tensors.
+    pub fn shapes(&self) -> &[[usize; 2]] {
+        &self.shapes
     }
 
     /// Every fragment.
@@ -39,11 +77,19 @@ impl Layout {
         (0..self.fragments).map(FragmentId)
     }
 
+    /// The strips that make up a fragment, in order.
+    pub fn strips(&self, fragment: FragmentId) -> &[Strip] {
+        self.strips.get(fragment.index()).map_or(&[], Vec::as_slice)
+    }
+
     /// The parts of the flat list that make up a fragment, in order.
-    pub fn blocks(&self, fragment: FragmentId) -> impl Iterator<Item = Range<usize>> + use<> {
-        let (total, fragments) = (self.parameters, self.fragments as usize);
-        let len = if fragments == 1 { total.max(1) } else { self.block_len() };
-        (fragment.index() * len..total).step_by(len * fragments).map(move |i| i..total.min(i + len))
+    pub fn blocks(&self, fragment: FragmentId) -> impl Iterator<Item = Range<usize>> {
+        self.strips(fragment).iter().map(Strip::range)
+    }
+
+    /// The number of parameters in the longest fragment.
+    pub fn longest(&self) -> usize {
+        self.fragment_ids().map(|fragment| self.len(fragment)).max().unwrap_or(0)
     }
 
     /// The number of parameters in a fragment.
@@ -89,7 +135,7 @@ mod tests {
 
     #[test]
     fn the_fragments_cover_the_model_once() {
-        let layout = Layout { parameters: 10_007, fragments: 3 };
+        let layout = Layout::new(&[[100, 100], [7, 1]], 3);
         let model: Vec<f32> = (0..10_007).map(|i| i as f32).collect();
         let (mut rebuilt, mut part) = (vec![-1.0; 10_007], Vec::new());
         for fragment in layout.fragment_ids() {
@@ -102,7 +148,7 @@ mod tests {
 
     #[test]
     fn rounds_take_the_fragments_in_turn() {
-        let layout = Layout { parameters: 100, fragments: 3 };
+        let layout = Layout::new(&[[100, 1]], 3);
         for round in (0..10).map(Round) {
             for fragment in layout.fragment_ids() {
                 let next = layout.next_round(fragment, round);

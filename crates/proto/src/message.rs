@@ -187,7 +187,7 @@ impl Report {
 impl Message {
     /// The most bytes that an honest message takes. Check a frame's length before allocating it.
     pub fn max_len(layout: &Layout, stations: usize) -> usize {
-        (1 << 20) + 16 * layout.len(FragmentId(0)) + 2048 * stations
+        (1 << 20) + 24 * layout.longest() + 2048 * stations
     }
 
     /// The message's bytes.

@@ -31,10 +31,11 @@ impl Fragment {
     }
 
     pub fn from_tensors(round: Round, tensors: &[Bytes], len: usize) -> Option<Fragment> {
-        let floats =
-            |bytes: &Bytes| (bytes.len() == 4 * len).then(|| bytemuck::pod_collect_to_vec(bytes));
+        let floats = |bytes: &Bytes| {
+            bytes.len().is_multiple_of(4).then(|| bytemuck::pod_collect_to_vec(bytes))
+        };
         let params = Params::from_tensors(tensors.iter().map(floats).collect::<Option<_>>()?)?;
-        Some(Fragment::new(round, params))
+        (params.weights().len() == len).then(|| Fragment::new(round, params))
     }
 
     pub fn tensors(&self) -> Vec<Bytes> {

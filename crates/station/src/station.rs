@@ -163,7 +163,7 @@ impl Station {
         let id = genesis.roster.find(&config.identity.public_key());
         let id = id.ok_or_else(|| Error::NotOnRoster(genesis.name.clone()))?;
         let mut state = State::lock(&config.state, genesis.digest(), id)?;
-        let layout = genesis.settings.layout;
+        let layout = genesis.settings.layout.clone();
         let shared = Arc::new(Shared {
             node: Mutex::new(restore_node(&mut config, id, &mut state)?),
             work: layout.fragment_ids().map(|f| Mutex::new(Work::new(layout.len(f)))).collect(),
@@ -193,7 +193,7 @@ impl Station {
 
     /// The handle for the training loop.
     pub fn trainer(&self) -> Trainer {
-        let layout = *self.shared.node.lock().chain().layout();
+        let layout = self.shared.node.lock().chain().layout().clone();
         Trainer::new(self.shared.clone(), layout)
     }
 
@@ -223,7 +223,7 @@ impl Station {
     /// The newest sealed round, and the weights as of it. None while a fragment is catching up.
     pub fn sealed_model(&self) -> Result<Option<(Round, Vec<f32>)>> {
         let (round, layout, parts) = self.inspect(|node| {
-            let layout = *node.chain().layout();
+            let layout = node.chain().layout().clone();
             let parts = layout.fragment_ids().map(|fragment| node.params(fragment).cloned());
             (node.chain().round(), layout, parts.collect::<Option<Vec<_>>>())
         })?;

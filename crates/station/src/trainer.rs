@@ -51,6 +51,12 @@ impl Trainer {
         Trainer { shared, layout, bases, part: Vec::new(), last_submit: None, sample }
     }
 
+    /// Says how many training examples this station holds. It is optional, and lets the cluster
+    /// choose a weight decay that suits the amount of data.
+    pub fn set_rows(&mut self, rows: usize) {
+        self.sample.rows = rows as f32;
+    }
+
     /// Writes the weights at which to take the next gradient. False means that part of the model has
     /// yet to arrive: try again shortly.
     ///

@@ -33,7 +33,7 @@ impl Run {
             trust: Trust::Full,
         });
         let (roster, weights) = (Roster(entries.collect()), [1.0; PARAMETERS]);
-        let settings = Settings::new(&weights, &roster, 0.05, 600.0);
+        let settings = Settings::new(&weights, &[[weights.len(), 1]], &roster, 0.05, 600.0);
         let genesis = Genesis::new("test".to_owned(), settings, roster, &weights, |_| true);
         let run = Run { folder: tempfile::tempdir().unwrap(), genesis: Arc::new(genesis) };
         for i in 0..stations {

@@ -133,7 +133,7 @@ impl Node {
             return Ok(());
         }
         self.chain.check_signature(&seal, &*self.keys)?;
-        self.chain = Chain::resume(*self.chain.layout(), seal, books)?;
+        self.chain = Chain::resume(self.chain.layout().clone(), seal, books)?;
         (self.applied_at, self.progress_at) = (self.now, self.now);
         self.effects.event(Event::Restored { round: self.chain.round(), from: Some(peer) });
         self.relay.close(self.chain.round());

@@ -144,7 +144,7 @@ impl Node {
         now: Micros,
     ) -> Result<Node, StartError> {
         let NodeConfig { genesis, me, seed, keys, weights } = config;
-        let (settings, layout) = (&genesis.settings, genesis.settings.layout);
+        let (settings, layout) = (&genesis.settings, genesis.settings.layout.clone());
         let mut rng = StdRng::seed_from_u64(seed);
         let mut effects = Effects::default();
 
@@ -180,7 +180,7 @@ impl Node {
             effects,
             now,
             stirred: true,
-            replica: Replica::new(layout, settings.norm_bound, fragments),
+            replica: Replica::new(layout.clone(), settings.norm_bound, fragments),
             checkpoints: Checkpoints::new(now, &chain, &saved, rng.random()),
             applied_at: now,
             progress_at: now,

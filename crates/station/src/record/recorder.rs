@@ -47,7 +47,7 @@ impl Recorder {
         let mut recorder = Recorder {
             file: Arc::new(file.map_err(Error::disk("create", &path))?),
             path,
-            layout: config.genesis.settings.layout,
+            layout: config.genesis.settings.layout.clone(),
             keeps_vectors: config.record_vectors,
             keeps_heard: config.record_heard,
             latest: Latest::default(),

@@ -68,7 +68,7 @@ impl Founding {
         let roster = roster(&draws, &identities, addresses);
         let weights = shape.mlp().init(scenario.seed);
         shape.mlp().export(&weights, &folder.file("initial.safetensors"))?;
-        let settings = settings(scenario, &weights, &roster);
+        let settings = settings(scenario, &weights, &shape.mlp().shapes(), &roster);
 
         let found = |absent: &[usize]| {
             let present = |id: StationId| !absent.contains(&id.index());
@@ -109,11 +109,19 @@ fn roster(draws: &[Draw], identities: &[Identity], addresses: Addresses) -> Rost
     Roster(draws.iter().enumerate().map(station).collect())
 }
 
-fn settings(scenario: &Scenario, weights: &[f32], roster: &Roster) -> Settings {
+fn settings(
+    scenario: &Scenario,
+    weights: &[f32],
+    shapes: &[[usize; 2]],
+    roster: &Roster,
+) -> Settings {
     let Scenario { limits, protocol, model, .. } = scenario;
-    let mut settings = Settings::new(weights, roster, model.lr, scenario.duration_s as f32);
+    let mut settings = Settings::new(weights, shapes, roster, model.lr, scenario.duration_s as f32);
     settings.model = format!("an MLP with hidden layers {:?}", model.hidden);
-    settings.layout.fragments = protocol.fragments.unwrap_or(settings.layout.fragments);
+    settings.layout = relaywood_proto::Layout::new(
+        shapes,
+        protocol.fragments.unwrap_or(settings.layout.fragments),
+    );
     settings.norm_bound = limits.norm_bound.unwrap_or(settings.norm_bound);
     settings.staleness_bound = limits.staleness_bound;
     settings.refuse_after = limits.refuse_after;

@@ -85,7 +85,7 @@ impl World {
             clock,
             links: BTreeMap::new(),
             paused_until: 0,
-            trainer: Trainer::new(self.scenario.settings.layout, self.scenario.greedy),
+            trainer: Trainer::new(self.scenario.settings.layout.clone(), self.scenario.greedy),
             inbox: VecDeque::new(),
             busy_until: 0,
             wake_at: Micros::MAX,

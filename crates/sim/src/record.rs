@@ -60,7 +60,7 @@ impl Record {
     pub(crate) fn new(scenario: &Scenario) -> Record {
         let council = scenario.genesis().council;
         Record {
-            layout: scenario.settings.layout,
+            layout: scenario.settings.layout.clone(),
             phase: Phase::Storm,
             now: 0,
             updates: BTreeMap::new(),

@@ -75,7 +75,13 @@ impl Scenario {
         let machines: Vec<_> = (0..stations).map(machine).collect();
         Scenario {
             seed: 0,
-            settings: Settings::new(&initial_weights(12), &roster(&machines), 0.1, 3600.0),
+            settings: Settings::new(
+                &initial_weights(12),
+                &[[12, 1]],
+                &roster(&machines),
+                0.1,
+                3600.0,
+            ),
             machines,
             near_delay: 5 * MS,
             far_delay: 40 * MS,
@@ -166,7 +172,7 @@ impl Scenario {
 
     /// Sets the model's size.
     pub fn set_model(&mut self, parameters: usize, fragments: u32) {
-        self.settings.layout = Layout { parameters, fragments };
+        self.settings.layout = Layout::new(&[[parameters, 1]], fragments);
     }
 
     /// The model's first weights.

@@ -24,7 +24,7 @@ pub(crate) struct Trainer {
 
 impl Trainer {
     pub fn new(layout: Layout, greedy: bool) -> Trainer {
-        Trainer { layout, work: vec![Work::default(); layout.fragments as usize], greedy }
+        Trainer { work: vec![Work::default(); layout.fragments as usize], layout, greedy }
     }
 
     /// Ends one step and begins the next. A step needs the whole model.
@@ -58,5 +58,5 @@ impl Trainer {
 pub(crate) fn sample(now: Micros, step: Micros) -> Sample {
     let octaves = ((now / (5 * SECOND)) % 8 - 4).abs() - 2;
     let norm = (octaves as f32).exp2();
-    Sample { step_s: step as f32 / SECOND as f32, loop_s: 0.0, norm, loss: 1.0 }
+    Sample { step_s: step as f32 / SECOND as f32, loop_s: 0.0, norm, loss: 1.0, rows: 0.0 }
 }

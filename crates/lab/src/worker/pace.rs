@@ -37,16 +37,18 @@ impl PacedTrainer {
     pub fn new(
         briefing: &Briefing,
         me: usize,
-        station: relaywood_station::Trainer,
+        mut station: relaywood_station::Trainer,
         panel: Arc<Panel>,
     ) -> Result<PacedTrainer> {
         let mlp = briefing.shape.mlp();
         // A restarted station must not go through the same minibatches again.
         let seed = briefing.seed.rotate_left(48) ^ panel.rows()[me].steps.get() << 16 ^ me as u64;
+        let shard = Dataset::load(&shard_path(&briefing.data, me))?;
+        station.set_rows(shard.rows());
         Ok(PacedTrainer {
             station,
             mlp: relaywood_task::Trainer::new(&mlp, briefing.batch, seed),
-            shard: Dataset::load(&shard_path(&briefing.data, me))?,
+            shard,
             step: Duration::from_secs_f64(1.0 / briefing.steps_per_s[me]),
             weights: vec![0.0; mlp.parameters()],
             gradient: vec![0.0; mlp.parameters()],

@@ -25,11 +25,12 @@ pub struct SameModel {
 
 impl SameModel {
     pub fn new(scenario: &Scenario) -> SameModel {
-        let (layout, weights) = (scenario.settings.layout, scenario.weights());
+        let (layout, weights) = (scenario.settings.layout.clone(), scenario.weights());
         let first = |fragment| {
             let mut part = Vec::new();
             layout.gather(fragment, &weights, &mut part);
-            vec![Params::new(part)]
+            let shapes: Vec<_> = layout.strips(fragment).iter().map(|strip| strip.shape).collect();
+            vec![Params::shaped(part, &shapes)]
         };
         let stations = scenario.machines.len();
         let replay = layout.fragment_ids().map(first).collect();

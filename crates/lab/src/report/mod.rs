@@ -8,7 +8,7 @@ use std::fs;
 
 use anyhow::{Context, Result};
 use rayon::prelude::*;
-use relaywood_proto::Digest;
+use relaywood_proto::{Digest, Layout};
 use serde::Serialize;
 
 use crate::audit::{Audit, Evidence, Records};
@@ -56,6 +56,8 @@ pub struct Report {
     gossip: Option<Outcome>,
     /// When training began, on the clock of the stations' records.
     go_us: u64,
+    /// For each fragment, the spans of the flat model that make it up.
+    layout: Vec<Vec<[usize; 2]>>,
     scenario: Scenario,
 }
 
@@ -133,6 +135,7 @@ impl Report {
             baseline,
             gossip,
             go_us: seen.go_us,
+            layout: spans(&genesis.settings.layout),
             scenario: scenario.clone(),
         })
     }
@@ -165,6 +168,11 @@ fn run_baselines(
     let gossip = options.gossip || options.baseline && baselines.gossip_is_cheap();
     let synchronous = options.baseline.then(|| baselines.synchronous(scenario.baseline_steps()));
     (synchronous, gossip.then(|| baselines.gossip()))
+}
+
+fn spans(layout: &Layout) -> Vec<Vec<[usize; 2]>> {
+    let of = |fragment| layout.blocks(fragment).map(|block| [block.start, block.end]).collect();
+    layout.fragment_ids().map(of).collect()
 }
 
 fn total<'a, Key: Ord + Clone + 'a>(

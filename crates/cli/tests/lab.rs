@@ -1,0 +1,194 @@
+//! Small clusters of real processes. Nothing here depends on how fast the machine is, so the checks
+//! of delivery time and pace are left to the scenarios.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use tempfile::TempDir;
+
+const RELAYWOOD: &str = env!("CARGO_BIN_EXE_relaywood");
+const UNTIMED_CHECKS: [&str; 6] =
+    ["exactly_once", "checksums", "identical_models", "staleness", "norm_bound", "no_crashes"];
+
+struct Lab(TempDir);
+
+impl Lab {
+    fn new(duration_s: u32, stations: u32, more: &str) -> Lab {
+        let folder = tempfile::tempdir().unwrap();
+        let head = format!("duration_s = {duration_s}\nspeedup = 10\nmodel.hidden = [16]\n");
+        let stations = format!("[stations]\ncount = {stations}\nregions = 4\n");
+        fs::write(folder.path().join("scenario.toml"), head + &stations + more).unwrap();
+        Lab(folder)
+    }
+
+    fn out(&self) -> PathBuf {
+        self.0.path().join("out")
+    }
+
+    fn command(&self) -> Command {
+        let mut command = Command::new(RELAYWOOD);
+        command.current_dir(&self.0).args(["lab", "run", "scenario.toml", "--out", "out"]);
+        command.env("XDG_CACHE_HOME", self.0.path());
+        command
+    }
+
+    /// Runs it, and gives the report once the checks that do not depend on time have held.
+    fn run(&self, flags: &[&str]) -> Value {
+        let output = self.command().args(flags).output().unwrap();
+        let said = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
+        let report = fs::read(self.out().join("report.json")).unwrap_or_else(|_| panic!("{said}"));
+        let report: Value = serde_json::from_slice(&report).unwrap();
+        let checks = report["checks"].as_array().unwrap();
+        for name in UNTIMED_CHECKS {
+            let check = checks.iter().find(|check| check["name"] == name).unwrap();
+            assert_eq!(check["held"], true, "{said}");
+        }
+        assert_eq!(output.status.success(), checks.iter().all(|check| check["held"] != false));
+        report
+    }
+
+    fn history(&self) -> Command {
+        let mut command = Command::new(RELAYWOOD);
+        command.args(["lab", "history"]).arg(self.out());
+        command
+    }
+
+    fn events(&self) -> Vec<Value> {
+        let lines = String::from_utf8(self.history().output().unwrap().stdout).unwrap();
+        lines.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+    }
+}
+
+fn fault(at_s: f64, for_s: f64, kind: &str, target: &str, more: &str) -> String {
+    format!(
+        "[[fault]]\nat_s = {at_s}\nfor_s = {for_s}\nkind = '{kind}'\ntarget = {target}\n{more}\n"
+    )
+}
+
+#[test]
+fn a_run_reports_every_key_and_its_history_bears_it_out() {
+    let lab = Lab::new(4, 6, "");
+    let report = lab.run(&[]);
+    let numbers = "stations diameter rounds accuracy worst_station_accuracy baseline_accuracy \
+        curve/0/1 updates/lost_with_disk delivery_ms/p99 delivery_in_faults_ms/p99 repair_ms/max \
+        bystander_step_rate norm_bound max_move rejected_messages bytes_per_station_per_s/p50 \
+        cpu_s/max max_rss_mb/max";
+    for key in numbers.split_whitespace() {
+        assert!(report.pointer(&format!("/{key}")).is_some_and(Value::is_number), "{key}");
+    }
+    let accepted = lab.events().iter().filter(|event| event["event"] == "accepted").count();
+    assert!(accepted > 0);
+    assert_eq!(report["updates"]["accepted"], accepted);
+    let model =
+        |station| fs::read(lab.out().join(format!("models/station-{station:04}.safetensors")));
+    assert_eq!(model(0).unwrap(), model(5).unwrap());
+    assert_ne!(model(0).unwrap(), fs::read(lab.out().join("initial.safetensors")).unwrap());
+    assert!(lab.out().join("report.html").exists() && lab.out().join("data").is_dir());
+}
+
+#[test]
+fn overlapping_faults_of_every_kind_lose_nothing() {
+    let faults = [
+        fault(2.0, 0.0, "late-join", "[9]", ""),
+        fault(1.0, 3.0, "pause", "'mid-tree'", ""),
+        fault(1.5, 6.0, "slow-link", "'random:2'", "mbit = 0.5"),
+        fault(3.0, 99.0, "partition", "[1, 2]", ""),
+        fault(4.0, 1.0, "rollback", "[2, 3]", "age_s = 2"),
+        fault(4.5, 1.0, "kill", "[3]", ""),
+        fault(7.0, 99.0, "wipe", "'leader'", ""),
+        "[[fault]]\nat_s = 8\nkind = 'kill'\ntarget = [4]".into(),
+    ];
+    let lab = Lab::new(10, 10, &faults.concat());
+    let report = lab.run(&["--no-baseline"]);
+    assert_eq!((&report["stations"], &report["live_stations"]), (&10.into(), &9.into()));
+    assert!(!lab.out().join("models/station-0004.safetensors").exists());
+    let starts = |event: &&Value| event["event"] == "start" && event["station"] == 3;
+    assert!(lab.events().iter().filter(starts).count() >= 2);
+}
+
+#[test]
+#[ignore = "needs python3 with numpy; scripts/test runs it"]
+fn a_checker_in_another_language_rebuilds_the_model() {
+    let limits = "[limits]\nstaleness_bound = 8\nrefuse_after = 24\n[protocol]\nfragments = 2\n";
+    let faults = fault(2.0, 5.0, "partition", "[6, 7]", "") + &fault(3.0, 1.0, "kill", "[7]", "");
+    let lab = Lab::new(8, 8, &format!("{limits}{faults}"));
+    lab.run(&["--no-baseline", "--with-vectors"]);
+    let rebuilds = |events: &[Value]| {
+        let history = lab.0.path().join("history.jsonl");
+        fs::write(&history, events.iter().map(|e| format!("{e}\n")).collect::<String>()).unwrap();
+        let script = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scripts/rebuild_model.py");
+        let mut python = Command::new("python3");
+        python.arg(script).arg(lab.out()).stdin(fs::File::open(history).unwrap());
+        python.status().unwrap().success()
+    };
+    let mut events = lab.events();
+    assert!(rebuilds(&events));
+    events
+        .iter_mut()
+        .filter(|e| e["event"] == "accepted")
+        .for_each(|e| e["values"][0] = 1000.into());
+    assert!(!rebuilds(&events));
+}
+
+/// The state of a process, unless it is gone or a zombie.
+fn state(pid: &str) -> Option<char> {
+    let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    stat.rsplit(") ").next()?.chars().next().filter(|state| *state != 'Z')
+}
+
+fn children(lab: &Child) -> Vec<String> {
+    let is_ours = |pid: &String| {
+        let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
+        status.contains(&format!("\nPPid:\t{}\n", lab.id()))
+    };
+    let pids = fs::read_dir("/proc").unwrap().flatten().flat_map(|e| e.file_name().into_string());
+    pids.filter(is_ours).collect()
+}
+
+fn wait_until(what: &str, holds: impl Fn() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(120);
+    while !holds() {
+        assert!(Instant::now() < deadline, "it never happened that {what}");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}
+
+#[test]
+fn no_station_outlives_the_lab_even_if_it_is_paused() {
+    for signal in [Signal::INT, Signal::KILL] {
+        let lab = Lab::new(600, 3, &fault(0.0, 600.0, "pause", "[0]", ""));
+        let mut running = lab.command().stderr(Stdio::null()).spawn().unwrap();
+        wait_until("one was paused", || {
+            children(&running).iter().any(|pid| state(pid) == Some('T'))
+        });
+        let stations = children(&running);
+        assert_eq!(stations.len(), 3);
+        kill_process(Pid::from_child(&running), signal).unwrap();
+        assert!(!running.wait().unwrap().success());
+        wait_until("all were gone", || stations.iter().all(|pid| state(pid).is_none()));
+    }
+}
+
+#[test]
+fn bad_input_gets_one_error_with_its_cause() {
+    let refusal = |command: &mut Command| {
+        let output = command.output().unwrap();
+        assert_eq!(output.status.code(), Some(2));
+        String::from_utf8(output.stderr).unwrap()
+    };
+    assert!(refusal(&mut Lab::new(1, 3, "colour = 1").command()).contains("`colour`"));
+    let lab = Lab::new(1, 3, "[data]\npath = 'nowhere'");
+    assert!(refusal(&mut lab.command()).contains("nowhere/test.safetensors"));
+    assert!(refusal(&mut lab.history()).contains("holds no run"));
+
+    let lab = Lab::new(1, 100, "");
+    fs::create_dir_all(lab.out().join("models")).unwrap();
+    assert!(refusal(&mut lab.command()).contains("is not from a lab run"));
+    let mut limited = Command::new("sh");
+    limited.current_dir(&lab.0).args(["-c", "ulimit -n 64; exec \"$@\"", "sh", RELAYWOOD]);
+    assert!(refusal(limited.args(lab.command().get_args())).contains("file descriptors"));
+}

@@ -1,0 +1,96 @@
+#!/usr/bin/env python3
+"""Rebuild a lab run's final model from the stations' records, with none of Relaywood's code.
+
+    relaywood lab run SCENARIO --out DIR --with-vectors
+    relaywood lab history DIR | python3 scripts/rebuild_model.py DIR
+
+It takes each update's values from its origin's record, and each round's verdicts from the seals.
+If every update counted exactly once, at its proper weight, the result is every station's model,
+bit for bit. It needs only numpy.
+"""
+
+import json
+import sys
+from pathlib import Path
+
+import numpy as np
+
+f32, u64 = np.float32, np.uint64
+
+
+def read_model(path):
+    """A safetensors file of `layers.K.weight` and `layers.K.bias`, as one flat vector."""
+    data = path.read_bytes()
+    body = 8 + int.from_bytes(data[:8], "little")
+    header = json.loads(data[8:body])
+    layers = range(sum(name.endswith(".bias") for name in header))
+    names = [f"layers.{k}.{part}" for k in layers for part in ("weight", "bias")]
+    spans = [header[name]["data_offsets"] for name in names]
+    return np.concatenate([np.frombuffer(data[body + a : body + b], "<f4") for a, b in spans])
+
+
+def rescale(values, factor, update_id):
+    """Multiplies, and rounds by SplitMix64's numbers, seeded with the update's id."""
+    _, incarnation, sequence = update_id.split("/")
+    seed = u64(int(incarnation, 16) << 32 | int(sequence))
+    z = seed + np.arange(1, len(values) + 1, dtype=u64) * u64(0x9E3779B97F4A7C15)
+    z = (z ^ z >> u64(30)) * u64(0xBF58476D1CE4E5B9)
+    z = (z ^ z >> u64(27)) * u64(0x94D049BB133111EB)
+    fraction = ((z ^ z >> u64(31)) >> u64(11)) / 2.0**53
+    return np.floor(values * factor + fraction).astype(np.int64)
+
+
+def read_history(lines):
+    updates, seals = {}, {}
+    for event in map(json.loads, lines):
+        if event["event"] in ("accepted", "recovered"):
+            if "values" not in event:
+                sys.exit("the records hold no values; run the lab with --with-vectors")
+            updates[event["id"]] = event | {"values": np.array(event["values"], np.int32)}
+        elif event["event"] == "applied":
+            seals.setdefault(event["round"], event)
+    return updates, [seals[number] for number in range(1, len(seals) + 1)]
+
+
+def sum_of(seal, updates, fragments, length):
+    """The round's sum, by the staleness rule. It uses up the updates, so none can count twice."""
+    total, terms = np.zeros(length, np.int64), seal["terms"]
+    for name in seal["full"] + [stale["id"] for stale in seal["down_weighted"] + seal["refused"]]:
+        update = updates.pop(name, None) or sys.exit(f"{name} was sealed twice, or never accepted")
+        age = (seal["round"] - update["base"]) // fragments
+        if age <= terms["refuse_after"]:
+            ratio = min(1.0, terms["staleness_bound"] / max(age, 1))
+            factor = ratio * ratio * (update["grid"] / terms["scale"]["grid"])
+            total += update["values"] if factor == 1 else rescale(update["values"], factor, name)
+    return total
+
+
+def rebuild(folder, updates, seals):
+    layout = json.loads((folder / "report.json").read_text())["layout"]
+    places = [np.concatenate([np.arange(*span) for span in fragment]) for fragment in layout]
+    weights = read_model(folder / "initial.safetensors")
+    velocity = np.zeros_like(weights)
+    for seal in seals:
+        at, step = places[seal["fragment"]], seal["step"]
+        total = sum_of(seal, updates, len(places), len(at))
+        if step:
+            gain = f32(step["rate"]) * (f32(seal["terms"]["scale"]["grid"]) / f32(seal["stations"]))
+            kept = f32(step["momentum"]) * velocity[at]
+            velocity[at] = np.where(abs(kept) < f32(1e-20), f32(0), kept) + gain * total.astype(f32)
+            weights[at] -= velocity[at]
+    return weights
+
+
+def main(folder):
+    updates, seals = read_history(sys.stdin)
+    accepted = len(updates)
+    weights = rebuild(folder, updates, seals)
+    models = sorted((folder / "models").iterdir())
+    same = sum(np.array_equal(read_model(path), weights) for path in models)
+    print(f"{accepted - len(updates)} of {accepted} accepted updates are in {len(seals)} rounds")
+    print(f"{same} of {len(models)} stations hold the model that they add up to")
+    return 0 if models and same == len(models) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main(Path(sys.argv[1])) if len(sys.argv) == 2 else __doc__)

@@ -261,7 +261,9 @@ impl Uplink {
                 continue;
             }
             // Old news will not do in a search: whatever hit the parent may have hit this one too.
-            let available = *at >= since && (!last_resort || desperate && pulse.rooted);
+            // With no leader anywhere, newer books still say who has to be asked for one.
+            let of_use = pulse.rooted || *lead > 0;
+            let available = *at >= since && (!last_resort || desperate && of_use);
             let better = current_place.is_none_or(|current| place < current) && !last_resort;
             let healthy = pulse.rooted && shun.is_none();
             let (reason, blames_parent) = match trouble {

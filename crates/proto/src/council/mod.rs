@@ -65,6 +65,7 @@ pub(crate) struct Council {
     office: Option<Office>,
     unsynced: VecDeque<Unsynced>,
     sync_times: Recent,
+    sync_timed_at: Micros,
     /// A leader's snapshot. It is taken once our own checkpoints cover it.
     offered: Option<(StationId, RaftMessage)>,
     /// The last entry that the node has taken.
@@ -128,6 +129,7 @@ impl Council {
             office: None,
             unsynced: VecDeque::new(),
             sync_times: Recent::default(),
+            sync_timed_at: now,
             offered: None,
             delivered,
             retained: (round, round),
@@ -219,7 +221,11 @@ impl Council {
     pub fn handle_synced(&mut self, now: Micros, ticket: Ticket) {
         if let Some(batch) = self.unsynced.iter_mut().find(|batch| batch.ticket == Some(ticket)) {
             batch.ticket = None;
-            self.sync_times.push(now - batch.since);
+            // One stall holds up many writes, and must not fill the record by itself.
+            if batch.since >= self.sync_timed_at {
+                self.sync_times.push(now - batch.since);
+                self.sync_timed_at = now;
+            }
         }
     }
 
@@ -297,8 +303,9 @@ impl Council {
         let leader = station_of(self.raft.raft.leader_id);
         self.last_leader = leader.or(self.last_leader);
         self.leaderless_since = leader.is_none().then(|| self.leaderless_since.unwrap_or(now));
-        let measured =
-            2 * around.round_trip + 2 * self.sync_times.allowance().unwrap_or(0) + 50 * MS;
+        // Without a leader nothing is written, so a figure from a stall would never be corrected.
+        let sync = self.sync_times.quantile(0.4).unwrap_or(0).min(SECOND);
+        let measured = 2 * around.round_trip + 3 * sync + 50 * MS;
         // If elections keep failing, something is slower than was measured.
         let struggle = self.leaderless_since.map_or(0, |since| (now - since) / 4).min(SECOND);
         measured.max(MIN_TIMEOUT).max(struggle)

@@ -127,6 +127,7 @@ impl World {
     }
 
     fn crash(&mut self, id: StationId, loss: Loss, silent: bool, until: Micros) -> Checked {
+        self.count_voters();
         self.kill(id, silent);
         self.agenda.add(until, Action::Start(id));
         if loss == Loss::Unsynced || !self.may_lose_disk(id) {
@@ -142,6 +143,12 @@ impl World {
         self.witness(id, Happening::DiskLost(since))
     }
 
+    /// A council that has once had three voters never has fewer.
+    pub(crate) fn count_voters(&mut self) {
+        let voters = self.nodes().filter(|(_, node)| node.status().voting).count();
+        self.has_had_three_voters |= voters >= 3;
+    }
+
     /// The council's tolerance. Other faults may restart all of its members at any moment, so only one
     /// of those that have ever sat on it may be without its votes at a time, and only if it has three.
     fn may_lose_disk(&mut self, id: StationId) -> bool {
@@ -154,7 +161,7 @@ impl World {
             !status
                 .is_some_and(|status| status.voting || !status.member && status.round > *round + 8)
         });
-        let allowed = self.record.council().len() >= 3 && damaged.keys().all(|other| *other == id);
+        let allowed = self.has_had_three_voters && damaged.keys().all(|other| *other == id);
         if allowed {
             damaged.insert(id, self.record.round());
         }

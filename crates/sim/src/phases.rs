@@ -47,8 +47,8 @@ impl World {
 
     /// Takes one station away for good, unless the council cannot do without it.
     fn bereave(&mut self) -> Checked {
-        let council = self.record.council();
-        let spare = |id: &StationId| council.len() >= 3 || !self.record.has_sat(*id);
+        self.count_voters();
+        let spare = |id: &StationId| self.has_had_three_voters || !self.record.has_sat(*id);
         let spare: Vec<_> = self.ids().filter(spare).collect();
         let Some(&lost) = spare.choose(&mut self.dice) else { return Ok(()) };
         self.kill(lost, self.scenario.seed.is_multiple_of(2));

@@ -30,6 +30,7 @@ pub struct World {
     pub(crate) ambushes: Vec<Fault>,
     /// Stations whose votes went with their disks, each with the newest round at the time.
     pub(crate) damaged: BTreeMap<StationId, Round>,
+    pub(crate) has_had_three_voters: bool,
     pub(crate) plot: Plot,
     watcher: Option<Watcher>,
 }
@@ -59,6 +60,7 @@ impl World {
             checkers: check::all(&scenario),
             ambushes: Vec::new(),
             damaged: BTreeMap::new(),
+            has_had_three_voters: genesis.council.len() >= 3,
             plot: Plot::default(),
             watcher: None,
             scenario,

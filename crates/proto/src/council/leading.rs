@@ -68,7 +68,7 @@ impl Council {
     ) -> Option<Amendment> {
         let office = self.office.as_mut().filter(|_| !self.raft.raft.has_pending_conf())?;
         let raft = (&self.raft.store().applied, self.raft.raft.prs());
-        match office.watch.review(now, raft, (tip, settings), is_alive)? {
+        match office.watch.review(now, self.me, raft, (tip, settings), is_alive)? {
             Move::Books(amendment) => Some(amendment),
             Move::Raft(change) => {
                 _ = self.raft.propose_conf_change(encode(&Purpose::Seat(change)), change.to_raft());

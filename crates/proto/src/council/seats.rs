@@ -1,7 +1,8 @@
 //! Who sits on the council, and how the leader replaces a member that has gone.
 //!
 //! A recruit is first given a seat in the books, so that everyone will accept its signature. Then Raft
-//! takes it in as a learner, and promotes it when it has caught up. A dead member goes the other way.
+//! takes it in as a learner, and promotes it when it has caught up. Only then does a dead member go, the
+//! other way.
 
 use std::collections::BTreeMap;
 
@@ -78,45 +79,64 @@ impl Watch {
     pub fn review(
         &mut self,
         now: Micros,
+        me: StationId,
         (members, progress): (&Base, &ProgressTracker),
         (tip, settings): (&Chain, &Settings),
         is_alive: &impl Fn(StationId) -> bool,
     ) -> Option<Move> {
         let seats = &tip.books().council;
         let gone = GONE.max(10 * Micros::from(tip.head()?.period_us));
-        let recruit = |council: &[StationId], not: Option<StationId>| {
-            recruit(settings, tip.roster(), council, &|id| Some(id) != not && is_alive(id))
-        };
         self.seats.retain(|id, _| seats.contains(id));
-        let mut moves = Vec::new();
         for &id in seats {
+            let matched = progress.get(raft_id(id)).map_or(0, |progress| progress.matched);
             let seat =
                 self.seats.entry(id).or_insert(Seat { heard_at: None, matched: 0, well_at: now });
-            let matched = progress.get(raft_id(id)).map_or(0, |progress| progress.matched);
-            let (votes, learns) = (members.voters.contains(&id), members.learners.contains(&id));
-            let heard = seat.heard_at.is_some_and(|at| now - at < 2 * SECOND);
             // A voter that answers but stores nothing is of no use. A learner may have much to fetch.
-            if matched > seat.matched || heard && !votes {
+            if matched > seat.matched || seat.is_heard(now) && !members.voters.contains(&id) {
                 seat.well_at = now;
             }
             seat.matched = matched;
-            let others = || seats.iter().copied().filter(|seat| *seat != id).collect::<Vec<_>>();
-            moves.extend(match now - seat.well_at > gone {
-                true if votes => {
-                    recruit(&others(), Some(id)).map(|_| Move::Raft(SeatChange::Remove(id)))
-                }
-                true if learns => Some(Move::Raft(SeatChange::Remove(id))),
-                true => Some(Move::Books(Amendment::Council(others()))),
-                false if learns && matched > 0 && matched + 16 >= members.position.index => {
-                    Some(Move::Raft(SeatChange::Promote(id)))
-                }
-                false if !votes && !learns && heard => Some(Move::Raft(SeatChange::Invite(id))),
-                false => None,
-            });
         }
-        moves.into_iter().next().or_else(|| {
-            let seats = [seats.clone(), vec![recruit(seats, None)?]].concat();
-            Some(Move::Books(Amendment::Council(seats)))
+        let (well, lost): (Vec<_>, Vec<_>) =
+            seats.iter().partition(|id| now - self.seats[id].well_at <= gone);
+        let votes = |id: &StationId| members.voters.contains(id);
+        let size = size(settings, tip.roster());
+
+        // A voter goes only once its successor votes, so a repair never leaves the council smaller.
+        let is_full = well.iter().filter(|id| votes(id)).count() >= size;
+        let replaced = lost.iter().find(|id| is_full || !votes(id));
+        // A member that came back too late to stop its replacement leaves one seat too many.
+        let usefulness = |id: &&StationId| (votes(id), self.seats[id].matched);
+        let spare = well.iter().rev().filter(|id| **id != me).min_by_key(usefulness);
+        if let Some(&id) = replaced.or(spare.filter(|_| well.len() > size)) {
+            if members.members().any(|member| member == id) {
+                return Some(Move::Raft(SeatChange::Remove(id)));
+            }
+            let others = seats.iter().copied().filter(|seat| *seat != id);
+            return Some(Move::Books(Amendment::Council(others.collect())));
+        }
+        let mut newcomers = well.iter().filter(|id| !votes(id));
+        newcomers.find_map(|id| self.welcome(now, *id, members).map(Move::Raft)).or_else(|| {
+            let is_free = |id| !lost.contains(&id) && is_alive(id);
+            let seats = [seats.clone(), vec![recruit(settings, tip.roster(), &well, &is_free)?]];
+            Some(Move::Books(Amendment::Council(seats.concat())))
         })
+    }
+
+    /// The next step towards a vote for a station that has been given a seat.
+    fn welcome(&self, now: Micros, id: StationId, members: &Base) -> Option<SeatChange> {
+        let seat = &self.seats[&id];
+        if members.learners.contains(&id) {
+            let caught_up = seat.matched > 0 && seat.matched + 16 >= members.position.index;
+            caught_up.then_some(SeatChange::Promote(id))
+        } else {
+            seat.is_heard(now).then_some(SeatChange::Invite(id))
+        }
+    }
+}
+
+impl Seat {
+    fn is_heard(&self, now: Micros) -> bool {
+        self.heard_at.is_some_and(|at| now - at < 2 * SECOND)
     }
 }

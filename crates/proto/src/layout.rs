@@ -104,10 +104,21 @@ impl Layout {
     }
 
     /// Copies a fragment's `values` to their places in `model`.
-    pub fn scatter(&self, fragment: FragmentId, mut values: &[f32], model: &mut [f32]) {
+    pub fn scatter(&self, fragment: FragmentId, values: &[f32], model: &mut [f32]) {
+        let write = |start, strip: &[f32]| model[start..][..strip.len()].copy_from_slice(strip);
+        self.scatter_with(fragment, values, write);
+    }
+
+    /// Hands each strip of a fragment's `values` to `write`, with its place in the flat list.
+    pub fn scatter_with(
+        &self,
+        fragment: FragmentId,
+        mut values: &[f32],
+        mut write: impl FnMut(usize, &[f32]),
+    ) {
         for block in self.blocks(fragment) {
-            let (head, rest) = values.split_at(block.len());
-            model[block].copy_from_slice(head);
+            let (strip, rest) = values.split_at(block.len());
+            write(block.start, strip);
             values = rest;
         }
     }

@@ -17,7 +17,8 @@ pub struct View {
     pub(crate) heard: Vec<(u32, Arc<Vector>, f32)>,
     pub(crate) lead_sweeps: f32,
     pub(crate) sweep_s: f32,
-    pub(crate) sealed_sweeps: u64,
+    /// The rounds of this fragment sealed so far.
+    pub sealed_sweeps: u64,
     pub(crate) stations: u32,
     pub(crate) norm_bound: f32,
 }

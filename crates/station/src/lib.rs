@@ -19,4 +19,4 @@ pub use error::{Error, Result};
 pub use identity::Identity;
 pub use net::{Listener, Outgoing, Pending, Stream, Tap, Tcp, Transport};
 pub use station::{Config, Observer, Receipt, Station, Status};
-pub use trainer::Trainer;
+pub use trainer::{Reading, Trainer};

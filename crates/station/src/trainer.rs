@@ -1,16 +1,22 @@
 //! The handle through which a training loop uses its station.
 
+use std::ops::Range;
 use std::sync::Arc;
-use std::time::Instant;
+use std::thread;
+use std::time::{Duration, Instant};
 
 use relaywood_optim::{Learner, Sample};
-use relaywood_proto::{Cut, Layout, Round};
+use relaywood_proto::{Cut, FragmentId, Layout, Round, View};
 
 use crate::station::Shared;
 use crate::{Error, Result};
 
 /// How much of a new measurement enters a running average.
 const SMOOTHING: f32 = 0.25;
+/// The parameters in the smallest large model.
+const LARGE: usize = 1 << 23;
+/// One thread cannot use all of the memory's bandwidth on a large gradient.
+const SUBMIT_THREADS: usize = 4;
 
 /// The trainer's work on one fragment since that fragment's last update.
 pub(crate) struct Work {
@@ -31,13 +37,17 @@ impl Work {
     }
 }
 
+/// What a trainer knew when it read the weights: the sealed round behind each fragment.
+#[derive(Clone, Debug)]
+pub struct Reading(Vec<Round>);
+
 /// A training loop's side of a station: [`read`](Self::read) the weights, take a gradient there,
 /// [`submit`](Self::submit) it. Neither call waits for the network or for an fsync.
 pub struct Trainer {
     shared: Arc<Shared>,
     layout: Layout,
-    /// The sealed round behind each fragment's weights, as last read.
-    bases: Vec<Option<Round>>,
+    /// For each fragment as last read: the newest sealed round, and its own count of sweeps.
+    seen: Vec<Option<(Round, u64)>>,
     /// One fragment's values, on their way from or to their places in the model.
     part: Vec<f32>,
     last_submit: Option<Instant>,
@@ -46,9 +56,9 @@ pub struct Trainer {
 
 impl Trainer {
     pub(crate) fn new(shared: Arc<Shared>, layout: Layout) -> Trainer {
-        let bases = vec![None; layout.fragments as usize];
+        let seen = vec![None; layout.fragments as usize];
         let sample = Sample::default();
-        Trainer { shared, layout, bases, part: Vec::new(), last_submit: None, sample }
+        Trainer { shared, layout, seen, part: Vec::new(), last_submit: None, sample }
     }
 
     /// Says how many training examples this station holds. It is optional, and lets the cluster
@@ -57,49 +67,100 @@ impl Trainer {
         self.sample.rows = rows as f32;
     }
 
+    /// Whether one pass over the model takes long enough to be worth avoiding.
+    pub fn is_large(&self) -> bool {
+        self.layout.parameters >= LARGE
+    }
+
     /// Writes the weights at which to take the next gradient. False means that part of the model has
     /// yet to arrive: try again shortly.
     ///
     /// Pass the same slice each time. While a fragment is catching up, its part is left as it was,
     /// and training goes on from there.
     pub fn read(&mut self, weights: &mut [f32]) -> Result<bool> {
-        self.check(weights)?;
-        let views: Vec<_> = {
-            let node = self.shared.node.lock();
-            let now = self.shared.now();
-            self.layout.fragment_ids().map(|fragment| node.view(now, fragment)).collect()
-        };
-        for (fragment, view) in self.layout.fragment_ids().zip(views) {
-            let Some(view) = view else { continue };
+        self.check(weights.len())?;
+        let write =
+            |start, values: &[f32]| weights[start..][..values.len()].copy_from_slice(values);
+        Ok(self.read_into(write)?.is_some())
+    }
+
+    /// [`read`](Self::read), for weights that are not one slice. `write` is given a place in the flat
+    /// list and the values from there on. Of a large model, it gets only the newly sealed fragments.
+    pub fn read_into(&mut self, mut write: impl FnMut(usize, &[f32])) -> Result<Option<Reading>> {
+        self.shared.check_running()?;
+        for (fragment, view) in self.views() {
+            let before = self.seen[fragment.index()].replace((view.base, view.sealed_sweeps));
+            if self.is_large() && before.is_some_and(|(_, sweeps)| sweeps == view.sealed_sweeps) {
+                continue;
+            }
             self.part.resize(self.layout.len(fragment), 0.0);
             let mut work = self.shared.work[fragment.index()].lock();
             view.look_ahead(&mut work.learner, self.sample.step_s, &mut self.part);
             drop(work);
-            self.layout.scatter(fragment, &self.part, weights);
-            self.bases[fragment.index()] = Some(view.base);
+            self.layout.scatter_with(fragment, &self.part, &mut write);
         }
-        Ok(self.has_model())
+        Ok(self.reading())
+    }
+
+    /// The fragments that are current. With a large model the node is busy for long stretches, and
+    /// the weights in hand will do for one more step.
+    fn views(&self) -> Vec<(FragmentId, View)> {
+        let node = if self.is_large() {
+            self.shared.node.try_lock_for(Duration::from_secs_f32(self.sample.step_s / 100.0))
+        } else {
+            Some(self.shared.node.lock())
+        };
+        let (Some(node), now) = (node, self.shared.now()) else { return Vec::new() };
+        self.layout.fragment_ids().filter_map(|id| Some((id, node.view(now, id)?))).collect()
+    }
+
+    fn reading(&self) -> Option<Reading> {
+        self.seen.iter().map(|seen| Some(seen.as_ref()?.0)).collect::<Option<_>>().map(Reading)
     }
 
     /// Takes the gradient at the weights that were read last. If it is not finite, none of it is used.
     pub fn submit(&mut self, gradient: &[f32], loss: f32) -> Result<()> {
-        self.check(gradient)?;
-        if !self.has_model() {
-            return Err(Error::NoModel);
-        }
+        self.check(gradient.len())?;
+        let reading = self.reading().ok_or(Error::NoModel)?;
         // Without an early exit inside a block, the compiler can check many values at once.
         let finite = |block: &[f32]| block.iter().fold(true, |all, value| all & value.is_finite());
         if !gradient.chunks(4096).all(finite) {
             return Err(Error::NotFinite);
         }
-        let mut norms = 0.0;
-        for (fragment, base) in self.layout.fragment_ids().zip(&self.bases) {
-            self.layout.gather(fragment, gradient, &mut self.part);
-            let mut work = self.shared.work[fragment.index()].lock();
-            work.learner.add_gradient(&self.part);
-            work.base = work.base.into_iter().chain(*base).min();
-            norms += work.learner.norm();
-        }
+        self.submit_from(&reading, |range, out| out.extend_from_slice(&gradient[range]), loss)
+    }
+
+    /// [`submit`](Self::submit), for a finite gradient that is not one slice, and that was taken at
+    /// any earlier reading. `copy` appends a part of the flat list to a vector.
+    pub fn submit_from(
+        &mut self,
+        reading: &Reading,
+        copy: impl Fn(Range<usize>, &mut Vec<f32>) + Sync,
+        loss: f32,
+    ) -> Result<()> {
+        self.shared.check_running()?;
+        let threads = if self.is_large() { SUBMIT_THREADS } else { 1 };
+        let (layout, works) = (&self.layout, &self.shared.work);
+        let add = |first: usize, part: &mut Vec<f32>| {
+            let mut norms = 0.0;
+            for (fragment, base) in
+                layout.fragment_ids().zip(&reading.0).skip(first).step_by(threads)
+            {
+                part.clear();
+                layout.blocks(fragment).for_each(|block| copy(block, part));
+                let mut work = works[fragment.index()].lock();
+                work.learner.add_gradient(part);
+                work.base = work.base.into_iter().chain([*base]).min();
+                norms += work.learner.norm();
+            }
+            norms
+        };
+        let norms = thread::scope(|scope| {
+            let help = |first| scope.spawn(move || add(first, &mut Vec::new()));
+            let helpers: Vec<_> = (1..threads).map(help).collect();
+            let ours = add(0, &mut self.part);
+            ours + helpers.into_iter().filter_map(|helper| helper.join().ok()).sum::<f32>()
+        });
         self.measure(norms / self.layout.fragments as f32, loss);
         Ok(())
     }
@@ -124,15 +185,9 @@ impl Trainer {
         counts.sample = Some(self.sample);
     }
 
-    fn has_model(&self) -> bool {
-        self.bases.iter().all(Option::is_some)
-    }
-
-    fn check(&self, values: &[f32]) -> Result<()> {
-        self.shared.check_running()?;
-        match (self.layout.parameters, values.len()) {
-            (expected, given) if expected != given => Err(Error::WrongLength { expected, given }),
-            _ => Ok(()),
-        }
+    /// Checks that `given` values are as many as the model has.
+    pub fn check(&self, given: usize) -> Result<()> {
+        let expected = self.layout.parameters;
+        if given == expected { Ok(()) } else { Err(Error::WrongLength { expected, given }) }
     }
 }

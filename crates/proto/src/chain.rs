@@ -7,8 +7,8 @@ use relaywood_optim::Step;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Amendment, Digest, Entry, Genesis, Keys, Layout, Ledger, Plan, Rejection, Roster, Round, Seal,
-    StationId, Terms,
+    Amendment, Digest, Entry, Excerpt, Genesis, Keys, Layout, Ledger, Mandate, Plan, Rejection,
+    Roster, Round, Seal, Settings, StationId, Terms,
 };
 
 /// Where a fragment stands.
@@ -50,6 +50,8 @@ pub struct Books {
     pub marks: Vec<Mark>,
     /// The updates that have been sealed.
     pub ledger: Ledger,
+    /// What the operator has ordered.
+    pub mandate: Mandate,
 }
 
 /// The newest seal that a station has followed, and the books as of it.
@@ -82,6 +84,7 @@ impl Chain {
             terms: Vec::new(),
             marks: genesis.initial.iter().map(mark).collect(),
             ledger: Ledger::default(),
+            mandate: Mandate { operator: genesis.settings.operator, ..Mandate::default() },
         };
         Chain {
             layout: genesis.settings.layout.clone(),
@@ -116,6 +119,22 @@ impl Chain {
     /// The books.
     pub fn books(&self) -> &Books {
         &self.books
+    }
+
+    /// The newest seal with the books, once there has been a seal.
+    pub fn excerpt(&self) -> Option<Excerpt> {
+        Some(Excerpt { seal: self.head.clone()?, books: self.books.clone() })
+    }
+
+    /// How long training is to take: as planned, unless the operator has said otherwise.
+    pub fn planned_s(&self, settings: &Settings) -> f32 {
+        self.books.mandate.finish_at_s.unwrap_or(settings.planned_s)
+    }
+
+    /// Whether training is over when the run's clock, which starts with the first terms, reads this.
+    pub(crate) fn is_overtime(&self, elapsed_s: f32, settings: &Settings) -> bool {
+        let started = self.latest_terms().is_some() || self.books.mandate.finish_at_s.is_some();
+        started && elapsed_s >= self.planned_s(settings)
     }
 
     /// The roster.
@@ -180,6 +199,11 @@ impl Chain {
             return Err(Rejection::Forbidden("a seal from outside the council"));
         }
         self.check_signature(seal, keys)?;
+        for amendment in &seal.amendments {
+            if let Amendment::Order(order) = amendment {
+                order.check(&self.books, keys)?;
+            }
+        }
         let manifest = seal.manifest.unpack(|origin| self.books.ledger.latest(origin))?;
         let known = |entry: &Entry| entry.id.origin.index() < self.roster().0.len();
         if !manifest.is_sorted_by(|a, b| a.id < b.id) || !manifest.iter().all(known) {
@@ -204,7 +228,12 @@ impl Chain {
         for amendment in &seal.amendments {
             match amendment {
                 Amendment::Terms(terms) => books.terms.push((offered_up_to + 1, *terms)),
-                Amendment::Council(seats) => books.council.clone_from(seats),
+                Amendment::Council(seats) => {
+                    books.council.clone_from(seats);
+                    books.amend_roster();
+                }
+                Amendment::Order(order) => books.obey(order),
+                Amendment::Close => books.mandate.closed = true,
                 Amendment::Bench(station) => drop(books.benched.insert(*station)),
                 Amendment::Unbench(station) => drop(books.benched.remove(station)),
                 Amendment::Sponsor { leaf, sponsor } => {

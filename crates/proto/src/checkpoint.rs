@@ -7,11 +7,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use relaywood_optim::Params;
 
 use crate::effects::Effects;
 use crate::replica::{Fragment, Replica};
 use crate::{
-    Books, Chain, File, FragmentId, Genesis, Layout, Micros, Round, SECOND, Seal, Ticket, encode,
+    Books, Chain, Excerpt, File, FragmentId, Genesis, Layout, Micros, Round, SECOND, Seal, Ticket,
+    encode,
 };
 
 const INTERVAL: Micros = 10 * SECOND;
@@ -25,13 +27,29 @@ pub(crate) struct Checkpoints {
     next_at: Micros,
 }
 
-/// The chain as it was saved, or as it was founded.
-pub(crate) fn load_chain(genesis: &Genesis, records: &[Bytes]) -> Chain {
+/// The chain in the records of [`File::Books`], or failing that as it was founded.
+pub fn saved_chain(genesis: &Genesis, records: &[Bytes]) -> Chain {
     let saved = records.first().and_then(|record| {
         let (seal, books): (Arc<Seal>, Books) = postcard::from_bytes(record).ok()?;
         Chain::resume(genesis.settings.layout.clone(), seal, books).ok()
     });
     saved.unwrap_or_else(|| Chain::found(genesis))
+}
+
+/// The state in the records of a [`File::Fragment`], and the round that it is as of.
+pub fn saved_params(
+    layout: &Layout,
+    id: FragmentId,
+    records: &[Bytes],
+) -> Option<(Round, Arc<Params>)> {
+    load_fragment(layout, id, records).map(|fragment| (fragment.round, fragment.params))
+}
+
+impl Excerpt {
+    /// The records of a [`File::Books`] from which a station would start at this excerpt.
+    pub fn records(&self) -> Vec<Bytes> {
+        vec![encode(&(&self.seal, &self.books)).into()]
+    }
 }
 
 pub(crate) fn load_fragment(
@@ -52,6 +70,13 @@ impl Checkpoints {
         let files = fragments.zip(saved.iter().map(|round| (*round, due)));
         let files = files.chain([(File::Books, (Some(chain.round()), due))]).collect();
         Checkpoints { files, in_flight: BTreeMap::new(), next_at: due }
+    }
+
+    /// Treats every file as never written, because what it holds may be of an earlier epoch.
+    pub fn forget(&mut self, now: Micros) {
+        self.files.values_mut().for_each(|file| *file = (None, now));
+        self.in_flight.clear();
+        self.next_at = now;
     }
 
     /// Makes every file due that does not cover `round` yet.

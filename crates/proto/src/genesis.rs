@@ -4,7 +4,7 @@ use relaywood_optim::Params;
 use serde::{Deserialize, Serialize};
 
 use crate::council::seats;
-use crate::{Digest, Layout, Roster, StationId};
+use crate::{Digest, Layout, PublicKey, Roster, StationId};
 
 /// When a station passes on sums that are not sealed yet.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,6 +44,8 @@ pub struct Settings {
     pub min_diameter: u32,
     /// When unsealed sums are passed on.
     pub relaying: Relaying,
+    /// The key that may give [orders](crate::Order).
+    pub operator: Option<PublicKey>,
 }
 
 impl Settings {
@@ -70,6 +72,7 @@ impl Settings {
             council_size: None,
             min_diameter: 0,
             relaying: Relaying::default(),
+            operator: None,
         }
     }
 }

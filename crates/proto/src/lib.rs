@@ -11,6 +11,7 @@
 //! | `sealer` | on the leader: the next seal |
 //! | `council` | Raft, and how a member returns to it safely |
 //! | `chain`, `replica` | the books and the model, which follow from the seals alone |
+//! | `order` | the operator's changes to the roster, and the run's end |
 //! | `plan`, `uplink`, `children`, `links` | the tree: as intended, and as it is |
 
 mod chain;
@@ -27,6 +28,7 @@ mod links;
 mod manifest;
 mod message;
 mod node;
+mod order;
 mod outbox;
 mod plan;
 mod relay;
@@ -42,6 +44,7 @@ mod vector;
 mod view;
 
 pub use chain::{Books, Chain, Mark, Sponsor};
+pub use checkpoint::{saved_chain, saved_params};
 pub use council::CouncilMessage;
 pub use genesis::{Genesis, Relaying, Settings};
 pub use ids::{
@@ -54,6 +57,7 @@ pub use ledger::{Account, Ledger, Span};
 pub use manifest::PackedManifest;
 pub use message::{EdgeId, Lane, Message, Parcel, Ping, Pulse, Remainder, Report};
 pub use node::{Node, NodeConfig, StartError, Status, founding_writes};
+pub use order::{Change, Excerpt, Mandate, Order, OrderError, Warrant};
 pub use plan::{Choice, Plan};
 pub use roster::{Roster, Station, Trust};
 pub use schedule::Schedule;

@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::council::CouncilMessage;
 use crate::{
-    Books, Entry, FragmentId, Layout, Micros, Packed, Rejection, Round, Schedule, Seal, StationId,
+    Books, Entry, Excerpt, FragmentId, Layout, Micros, Packed, Rejection, Round, Schedule, Seal,
+    StationId,
 };
 
 /// The most relays or leaves that one report names.
@@ -86,6 +87,10 @@ pub enum Message {
     },
     /// Between members of the council.
     Council(CouncilMessage),
+    /// The sender's epoch. Once a run has had more than one, every connection starts with this.
+    Epoch(u32),
+    /// The answer to a station of an earlier epoch.
+    Refounded(Box<Excerpt>),
 }
 
 /// A round, a manifest and one summed vector.
@@ -207,7 +212,7 @@ impl Message {
     pub fn lane(&self) -> Lane {
         match self {
             Message::Ping(_) | Message::Pulse(_) | Message::Attach { .. } => Lane::Control,
-            Message::Want { .. } => Lane::Control,
+            Message::Want { .. } | Message::Epoch(_) => Lane::Control,
             Message::Council(message) if !message.is_bulk() => Lane::Control,
             _ => Lane::Bulk,
         }

@@ -160,6 +160,15 @@ impl Replica {
         Ok(moved)
     }
 
+    /// Drops what came of seals that `chain` may not lead to.
+    pub fn forget_beyond(&mut self, chain: &Chain) {
+        for (fragment, mark) in self.fragments.iter_mut().zip(&chain.books().marks) {
+            fragment.take_if(|fragment| fragment.round > mark.round);
+        }
+        self.recent.clear();
+        self.recent_bytes = 0;
+    }
+
     /// Keeps a seal for stations that are behind.
     pub fn remember(&mut self, sealed: Sealed) {
         let follows =

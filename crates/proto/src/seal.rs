@@ -3,7 +3,7 @@
 use relaywood_optim::Step;
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, PackedManifest, Round, Signature, StationId, Terms};
+use crate::{Digest, Order, PackedManifest, Round, Signature, StationId, Terms};
 
 /// A change to how the run is organised. It is made by a seal, so every station makes it at the
 /// same round.
@@ -24,6 +24,10 @@ pub enum Amendment {
         /// Its new sponsor.
         sponsor: StationId,
     },
+    /// An order of the operator's.
+    Order(Box<Order>),
+    /// Training is over and has drained. The model is final.
+    Close,
 }
 
 /// What the council decided for one round.

@@ -60,6 +60,8 @@ pub(crate) struct Sealer {
     clock_zero: Micros,
     /// When a round last had a vector in it.
     fed_at: Micros,
+    /// When a round last named an update, even a refused one.
+    named_at: Micros,
     /// The last round that had a higher cap, or may have had under another leader.
     cap_fell_at: Round,
 }
@@ -78,6 +80,7 @@ impl Sealer {
             round_bytes: chain.layout().len(FragmentId(0)) as f32 * NOMINAL_BITS / 8.0,
             clock_zero: applied_at - head.map_or(0, |seal| seal.elapsed_ms as Micros * MS),
             fed_at: now,
+            named_at: now,
             cap_fell_at: chain.horizon(),
         }
     }
@@ -99,7 +102,13 @@ impl Sealer {
 
     /// Whether the training time that was planned has passed.
     pub fn is_overtime(&self, now: Micros, settings: &Settings) -> bool {
-        self.tip.latest_terms().is_some() && seconds(now - self.clock_zero) >= settings.planned_s
+        self.tip.is_overtime(seconds(now - self.clock_zero), settings)
+    }
+
+    /// Whether no update has come for so long that no station in reach can have one waiting.
+    pub fn is_quiet(&self, now: Micros, report: &Report) -> bool {
+        let slowest_loop = micros(report.survey.loop_s(1.0).min(600.0));
+        now - self.named_at > 3 * SECOND + 2 * self.sweep() + 2 * slowest_loop
     }
 
     /// Forgets fragments that the replica has caught up with.
@@ -116,6 +125,7 @@ impl Sealer {
         mut amendments: Vec<Amendment>,
     ) -> Option<Proposal> {
         let round = self.tip.round() + 1;
+        let held = held.filter(|_| !self.tip.books().mandate.closed);
         let id = self.tip.layout().fragment_of(round);
         let before = self.ahead.get(&id).or(desk.replica.current(&self.tip, id))?.clone();
         if self.tip.latest_terms().is_none() {
@@ -133,6 +143,9 @@ impl Sealer {
             Sum { manifest: [].into(), vector, checksum: 0 }
         });
         let fed = manifest.iter().any(|entry| !matches!(entry.verdict, Verdict::Refused { .. }));
+        if !manifest.is_empty() {
+            self.named_at = now;
+        }
         if fed {
             self.fed_at = now;
         }
@@ -199,7 +212,7 @@ impl Sealer {
             fragment_len: self.tip.layout().len(id) as u32,
             sweep_s: seconds(self.sweep()),
             elapsed_s: seconds(now - self.clock_zero),
-            planned_s: desk.settings.planned_s,
+            planned_s: self.tip.planned_s(desk.settings),
             sync_rate: desk.settings.sync_rate,
             link_bound: self.link_bound,
         }

@@ -66,7 +66,14 @@ impl Council {
         (tip, settings): (&Chain, &Settings),
         is_alive: &impl Fn(StationId) -> bool,
     ) -> Option<Amendment> {
+        let leaving = &tip.books().mandate.leaving;
+        let successor =
+            self.log().applied.voters.iter().any(|id| !leaving.contains_key(id) && self.feeds(*id));
         let office = self.office.as_mut().filter(|_| !self.raft.raft.has_pending_conf())?;
+        if leaving.contains_key(&self.me) && successor {
+            self.resign();
+            return None;
+        }
         let raft = (&self.raft.store().applied, self.raft.raft.prs());
         match office.watch.review(now, self.me, raft, (tip, settings), is_alive)? {
             Move::Books(amendment) => Some(amendment),

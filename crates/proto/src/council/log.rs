@@ -39,8 +39,8 @@ fn record(record: Record) -> Bytes {
     encode(&record).into()
 }
 
-pub(crate) fn founding_log(council: &[StationId]) -> Vec<Bytes> {
-    let base = Base { position: FOUNDING, voters: council.to_vec(), ..Base::default() };
+pub(crate) fn founding_log(council: &[StationId], round: Round) -> Vec<Bytes> {
+    let base = Base { position: FOUNDING, round, voters: council.to_vec(), ..Base::default() };
     vec![record(Record::Base(base))]
 }
 

@@ -97,14 +97,18 @@ impl Watch {
             }
             seat.matched = matched;
         }
-        let (well, lost): (Vec<_>, Vec<_>) =
-            seats.iter().partition(|id| now - self.seats[id].well_at <= gone);
+        let leaving = &tip.books().mandate.leaving;
+        let (well, lost): (Vec<_>, Vec<_>) = (seats.iter())
+            .partition(|id| now - self.seats[id].well_at <= gone && !leaving.contains_key(id));
         let votes = |id: &StationId| members.voters.contains(id);
         let size = size(settings, tip.roster());
 
         // A voter goes only once its successor votes, so a repair never leaves the council smaller.
         let is_full = well.iter().filter(|id| votes(id)).count() >= size;
-        let replaced = lost.iter().find(|id| is_full || !votes(id));
+        // An operator's order does not wait for a successor that there may never be. A leader that is
+        // leaving hands over instead, and the next one removes it.
+        let may_go = |id: &StationId| is_full || !votes(id) || leaving.contains_key(id);
+        let replaced = lost.iter().find(|id| may_go(id) && **id != me);
         // A member that came back too late to stop its replacement leaves one seat too many.
         let usefulness = |id: &&StationId| (votes(id), self.seats[id].matched);
         let spare = well.iter().rev().filter(|id| **id != me).min_by_key(usefulness);

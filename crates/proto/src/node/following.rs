@@ -7,8 +7,8 @@ use bytes::Bytes;
 use super::Node;
 use crate::replica::{Fragment, Sealed};
 use crate::{
-    Amendment, Books, Chain, EdgeId, Entry, Event, FragmentId, Link, Message, Packed, Rejection,
-    Remainder, Round, Seal, StationId, Vector,
+    Amendment, Books, Chain, EdgeId, Entry, Event, Excerpt, FragmentId, Link, Message, Packed,
+    Rejection, Remainder, Round, Seal, StationId, Vector,
 };
 
 /// A round's whole sum, with its coded form if it came that way.
@@ -132,8 +132,12 @@ impl Node {
         if seal.round <= self.chain.round() {
             return Ok(());
         }
-        self.chain.check_signature(&seal, &*self.keys)?;
-        self.chain = Chain::resume(self.chain.layout().clone(), seal, books)?;
+        let excerpt = Excerpt { seal, books };
+        excerpt.check(self.chain.books(), &*self.keys)?;
+        if excerpt.books.mandate.epoch() != self.chain.books().mandate.epoch() {
+            return Err(Rejection::Mismatch("the epoch of the connection"));
+        }
+        self.chain = Chain::resume(self.chain.layout().clone(), excerpt.seal, excerpt.books)?;
         (self.applied_at, self.progress_at) = (self.now, self.now);
         self.effects.event(Event::Restored { round: self.chain.round(), from: Some(peer) });
         self.relay.close(self.chain.round());

@@ -7,7 +7,7 @@ use crate::council::{self, Circumstances, Council};
 use crate::links::BEAT;
 use crate::sealer::{Desk, MAX_WINDOW, Proposal, Sealer};
 use crate::steward::Steward;
-use crate::{Amendment, CouncilMessage, Event, File, Rejection, Report, SECOND, StationId};
+use crate::{Amendment, CouncilMessage, Event, File, Order, Rejection, Report, SECOND, StationId};
 
 /// One term as the root of the tree.
 pub(super) struct Leadership {
@@ -15,6 +15,8 @@ pub(super) struct Leadership {
     /// There is none until the chain has every seal of the earlier terms.
     sealer: Option<Sealer>,
     steward: Steward,
+    /// The operator's order, until the next seal.
+    pub order: Option<Order>,
 }
 
 impl Node {
@@ -42,6 +44,7 @@ impl Node {
     }
 
     pub(super) fn advance_council(&mut self) {
+        self.found_council();
         self.take_or_leave_seat();
         if let Some(council) = &mut self.council {
             let roster = self.chain.roster();
@@ -119,8 +122,12 @@ impl Node {
         let term = self.council.as_ref().and_then(Council::leading_term);
         if self.leadership.as_ref().map(|leadership| leadership.term) != term {
             self.schedule = self.schedule();
-            self.leadership =
-                term.map(|term| Leadership { term, sealer: None, steward: Steward::default() });
+            self.leadership = term.map(|term| Leadership {
+                term,
+                sealer: None,
+                steward: Steward::default(),
+                order: None,
+            });
             self.effects.event(Event::Leading(term.is_some()));
             if term.is_some() {
                 self.change_parent(None, "this station leads the council");
@@ -164,7 +171,8 @@ impl Node {
                 .for_each(|sealer| sealer.postpone(self.now + schedule.period.min(BEAT) / 2));
             return;
         }
-        let amendments = self.amendments(&report);
+        let mut amendments = self.amendments(&report);
+        amendments.extend(self.ordered_amendment(&report));
         let (Some(Leadership { sealer: Some(sealer), .. }), Some(council)) =
             (&mut self.leadership, &mut self.council)
         else {
@@ -187,8 +195,10 @@ impl Node {
     /// A council that can reach under a third of the roster would train on those stations' data alone,
     /// and make everyone else's updates stale. Once training is over, what is left drains regardless.
     fn may_seal(&self, report: &Report) -> bool {
+        // An order goes through in any case: it may be the one that removes the missing stations.
+        let ordered = self.leadership.as_ref().is_some_and(|leadership| leadership.order.is_some());
         self.sealer().is_some_and(|sealer| {
-            let in_reach = report.reach.saturating_mul(3) >= self.chain.roster().size();
+            let in_reach = ordered || report.reach.saturating_mul(3) >= self.chain.roster().size();
             let in_flight = sealer.tip().round().since(self.chain.round());
             in_flight < MAX_WINDOW / 4
                 && (in_reach || sealer.is_overtime(self.now, &self.genesis.settings))
@@ -211,7 +221,9 @@ impl Node {
         };
         let mut amendments = steward.review(self.now, (tip, &self.plan), report, is_alive);
         // Seats change one at a time, each in the books before the next is thought of.
-        if tip.books().council == self.chain.books().council {
+        if tip.books().council == self.chain.books().council
+            && tip.books().mandate == self.chain.books().mandate
+        {
             let is_fit = |id| is_alive(id) && !tip.books().benched.contains(&id);
             amendments.extend(council.review_seats(
                 self.now,

@@ -1,8 +1,10 @@
 //! One station's protocol. This file holds its state and its interface; the others hold its jobs.
 
+mod epochs;
 mod following;
 mod leading;
 mod offering;
+mod orders;
 mod relaying;
 mod tree;
 
@@ -14,6 +16,7 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 use relaywood_optim::{Params, Sample};
 use serde::{Deserialize, Serialize};
 
+use self::epochs::Epochs;
 use self::leading::Leadership;
 use self::offering::{Cadence, Fence};
 use crate::checkpoint::{self, Checkpoints};
@@ -79,6 +82,10 @@ pub struct Status {
     pub waiting: u32,
     /// Whether the last sweep left the model unchanged.
     pub at_rest: bool,
+    /// Whether the operator's run has had its training time, so that the trainer should stop.
+    pub over: bool,
+    /// Whether the run has closed, and its model is final.
+    pub closed: bool,
     /// The length of a round.
     pub period: Micros,
     /// The report of this station's branch. The leader's covers the whole cluster.
@@ -90,7 +97,7 @@ pub struct Status {
 pub fn founding_writes(genesis: &Genesis, me: StationId) -> Vec<Write> {
     let mut files = vec![(File::Outbox, outbox::unused_log())];
     if genesis.council.contains(&me) {
-        files.push((File::Council, council::founding_log(&genesis.council)));
+        files.push((File::Council, council::founding_log(&genesis.council, Round(0))));
     }
     files.into_iter().map(|(file, records)| Write { file, replace: true, records }).collect()
 }
@@ -134,6 +141,7 @@ pub struct Node {
 
     council: Option<Council>,
     leadership: Option<Leadership>,
+    epochs: Epochs,
 }
 
 impl Node {
@@ -148,7 +156,7 @@ impl Node {
         let mut rng = StdRng::seed_from_u64(seed);
         let mut effects = Effects::default();
 
-        let chain = checkpoint::load_chain(&genesis, &read(File::Books));
+        let chain = checkpoint::saved_chain(&genesis, &read(File::Books));
         effects.event(Event::Restored { round: chain.round(), from: None });
         let load = |id| checkpoint::load_fragment(&layout, id, &read(File::Fragment(id)));
         let mut fragments: Vec<_> = layout.fragment_ids().map(load).collect();
@@ -197,6 +205,7 @@ impl Node {
             children: Children::default(),
             council,
             leadership: None,
+            epochs: Epochs::default(),
             plan,
             chain,
             rng,
@@ -213,6 +222,7 @@ impl Node {
     pub fn handle_connected(&mut self, now: Micros, link: Link) {
         self.stir(now);
         self.effects.backlogs.insert(link, 0);
+        self.announce_epoch(link);
         match link {
             Link::In(peer) => {
                 let mut guest = Guest::default();
@@ -271,6 +281,9 @@ impl Node {
             return Err(Rejection::Malformed("a number out of range"));
         }
         match (link, message) {
+            (_, Message::Epoch(epoch)) => self.on_epoch(link, epoch),
+            (_, Message::Refounded(excerpt)) => self.on_refounded(link.peer(), *excerpt),
+            _ if !self.shares_epoch(link) => Ok(()),
             (Link::In(peer), Message::Ping(ping)) => self.on_ping(peer, ping),
             (Link::In(peer), Message::Attach { edge, round }) => self.on_attach(peer, edge, round),
             (Link::In(peer), Message::Parcel(parcel)) => self.on_inward_parcel(peer, parcel),
@@ -314,6 +327,7 @@ impl Node {
         self.outbox.handle_synced(ticket, &mut self.effects);
         self.cadence.handle_synced(self.now, ticket);
         self.checkpoints.handle_synced(self.now, ticket);
+        self.epochs.handle_synced(ticket);
         if let Some(council) = &mut self.council {
             council.handle_synced(self.now, ticket);
         }
@@ -359,7 +373,9 @@ impl Node {
         self.advance_relay();
         self.children.advance(self.now, &self.chain, &self.replica, &mut self.effects);
         self.ask_for_fragments();
-        self.checkpoints.advance(self.now, &self.chain, &self.replica, &mut self.effects);
+        if self.epochs.may_checkpoint() {
+            self.checkpoints.advance(self.now, &self.chain, &self.replica, &mut self.effects);
+        }
     }
 
     /// The name of this start.
@@ -401,6 +417,8 @@ impl Node {
             whole: self.replica.is_whole(&self.chain),
             waiting: self.outbox.len() as u32,
             at_rest: self.chain.books().marks.iter().all(|mark| mark.at_rest),
+            over: self.is_over(),
+            closed: self.chain.books().mandate.closed,
             period: self.period(),
             report: self.report(),
         }

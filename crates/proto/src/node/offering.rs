@@ -209,7 +209,7 @@ impl Node {
     }
 
     fn cut(&self, round: Round, at: Micros, period: Micros) -> Option<Cut> {
-        if !self.fence.is_passed(&self.chain) || !self.outbox.has_room() {
+        if !self.fence.is_passed(&self.chain) || !self.outbox.has_room() || self.is_over() {
             return None;
         }
         let terms = self.chain.terms(round).or(self.chain.latest_terms())?;

@@ -137,7 +137,7 @@ impl Node {
 
     pub(super) fn advance_tree(&mut self) {
         let whole = self.replica.is_whole(&self.chain);
-        if !whole {
+        if !self.is_serving() {
             self.children.release_all();
         }
         if self.leadership.is_none() {

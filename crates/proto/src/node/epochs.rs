@@ -1,0 +1,130 @@
+//! Epochs: the operator's way out when a majority of the council is gone for good.
+//!
+//! Each epoch has its own Raft group, and what one has sealed need not lead to the next one's start. So
+//! stations of different epochs say nothing to each other, except that the later hands the earlier its
+//! books. A station that changes epoch hangs up on everyone, so no connection spans two. Until a run's
+//! first refounding, none of this sends a message.
+
+use std::collections::BTreeMap;
+
+use rand::Rng;
+
+use super::Node;
+use crate::council::{self, Council};
+use crate::relay::Relay;
+use crate::{Chain, Event, Excerpt, File, Link, Message, Micros, Rejection, StationId, Ticket};
+
+#[derive(Default)]
+pub(super) struct Epochs {
+    /// What the far end of each connection has announced. Silence means the first epoch.
+    announced: BTreeMap<Link, u32>,
+    /// The write that erases the old epoch's log. The new books must not reach the disk before it.
+    erasing: Option<Ticket>,
+    /// Whether the operator has just made this station the founder. Only memory holds it, so that a
+    /// station that loses its disk later can never found the same epoch again.
+    founding: bool,
+}
+
+impl Epochs {
+    pub fn handle_synced(&mut self, ticket: Ticket) {
+        self.erasing.take_if(|erasing| *erasing == ticket);
+    }
+
+    pub fn may_checkpoint(&self) -> bool {
+        self.erasing.is_none()
+    }
+}
+
+impl Node {
+    fn epoch(&self) -> u32 {
+        self.chain.books().mandate.epoch()
+    }
+
+    /// The operator has come in person, with the start of a new epoch.
+    pub fn handle_refounding(&mut self, now: Micros, start: Excerpt) -> Result<(), Rejection> {
+        self.stir(now);
+        let founding = start.books.council == [self.me];
+        if founding
+            && (start.seal.round != self.chain.round() || !self.replica.is_whole(&self.chain))
+        {
+            return Err(Rejection::Mismatch("the model that the founder holds"));
+        }
+        if start.books.mandate.epoch() > self.epoch() {
+            self.enter_epoch(None, start)?;
+            self.epochs.founding = founding;
+        }
+        Ok(())
+    }
+
+    /// A new connection starts with our epoch.
+    pub(super) fn announce_epoch(&mut self, link: Link) {
+        self.epochs.announced.remove(&link);
+        if self.epoch() > 0 {
+            self.effects.send(link, Message::Epoch(self.epoch()));
+        }
+    }
+
+    pub(super) fn shares_epoch(&self, link: Link) -> bool {
+        self.epochs.announced.get(&link).copied().unwrap_or(0) == self.epoch()
+    }
+
+    pub(super) fn on_epoch(&mut self, link: Link, theirs: u32) -> Result<(), Rejection> {
+        if self.epochs.announced.insert(link, theirs).is_some() {
+            return Err(Rejection::Forbidden("a second epoch on one connection"));
+        }
+        if theirs < self.epoch() {
+            let ours = self.chain.excerpt().map(Box::new);
+            ours.into_iter().for_each(|ours| self.effects.send(link, Message::Refounded(ours)));
+        } else if self.epoch() == 0 && theirs > 0 {
+            self.effects.send(link, Message::Epoch(0));
+        }
+        Ok(())
+    }
+
+    pub(super) fn on_refounded(
+        &mut self,
+        peer: StationId,
+        books: Excerpt,
+    ) -> Result<(), Rejection> {
+        if books.books.mandate.epoch() <= self.epoch() {
+            return Ok(());
+        }
+        self.enter_epoch(Some(peer), books)
+    }
+
+    /// Takes up a later epoch's books, even if that means going back some rounds.
+    fn enter_epoch(&mut self, from: Option<StationId>, excerpt: Excerpt) -> Result<(), Rejection> {
+        excerpt.check(self.chain.books(), &*self.keys)?;
+        self.chain = Chain::resume(self.chain.layout().clone(), excerpt.seal, excerpt.books)?;
+        self.effects.event(Event::Restored { round: self.chain.round(), from });
+        (self.applied_at, self.progress_at) = (self.now, self.now);
+        self.council = None;
+        let erasing = Some(self.effects.replace(File::Council, Vec::new()));
+        self.epochs = Epochs { erasing, ..Epochs::default() };
+        self.checkpoints.forget(self.now);
+        self.replica.forget_beyond(&self.chain);
+        self.relay = Relay::default();
+        self.outbox.settle(&self.chain, &[], &mut self.effects);
+        self.change_parent(None, "the operator founded a new council");
+        for link in self.effects.backlogs.keys().copied().collect::<Vec<_>>() {
+            self.effects.hang_up(link);
+            self.handle_disconnected(self.now, link);
+        }
+        self.replan();
+        Ok(())
+    }
+
+    /// The founder starts its Raft group once the model that it starts from is on its disk.
+    pub(super) fn found_council(&mut self) {
+        let round = self.chain.round();
+        if self.epochs.founding
+            && self.checkpoints.durable_round(self.chain.layout()) >= Some(round)
+        {
+            self.epochs.founding = false;
+            let log = council::founding_log(&[self.me], round);
+            self.effects.replace(File::Council, log.clone());
+            let nonce = self.rng.random();
+            self.council = Some(Council::new(self.now, self.me, nonce, &log, &mut self.effects));
+        }
+    }
+}

@@ -1,0 +1,40 @@
+//! The leader's part in the operator's orders, and in closing the run.
+
+use super::Node;
+use crate::{Amendment, Micros, Order, Rejection, Report};
+
+impl Node {
+    /// The operator has brought an order. If this station leads, it goes into the next seal. That seal
+    /// may never commit, so the operator watches the books and tries again.
+    pub fn handle_order(&mut self, now: Micros, order: Order) -> Result<(), Rejection> {
+        self.stir(now);
+        order.check(self.chain.books(), &*self.keys)?;
+        let leadership = self.leadership.as_mut();
+        leadership.ok_or(Rejection::Forbidden("an order to a station that does not lead"))?.order =
+            Some(order);
+        Ok(())
+    }
+
+    /// Whether the operator's run has had its training time. Stations then cut no more updates.
+    pub(super) fn is_over(&self) -> bool {
+        let elapsed_s = self.chain.head().map_or(0.0, |seal| seal.elapsed_ms as f32 / 1e3);
+        self.chain.books().mandate.operator.is_some()
+            && self.chain.is_overtime(elapsed_s, &self.genesis.settings)
+    }
+
+    /// What the operator's part of the next seal holds. It comes after the other amendments, which
+    /// were worked out for the roster as it was.
+    pub(super) fn ordered_amendment(&mut self, report: &Report) -> Option<Amendment> {
+        let order = self.leadership.as_mut()?.order.take();
+        let sealer = self.sealer()?;
+        let books = sealer.tip().books();
+        if let Some(order) = order.filter(|order| order.check(books, &*self.keys).is_ok()) {
+            return Some(Amendment::Order(Box::new(order)));
+        }
+        // Whoever is away may hold accepted updates, and only the operator may give up on those.
+        let nobody_awaited =
+            report.reach >= books.roster.size() || books.mandate.finish_at_s.is_some();
+        let drained = self.is_over() && sealer.is_quiet(self.now, report);
+        (drained && nobody_awaited && !books.mandate.closed).then_some(Amendment::Close)
+    }
+}

@@ -1,0 +1,272 @@
+//! The operator's orders: who is on the roster, when training ends, and a new council after a disaster.
+//!
+//! The operator holds a key that the genesis names, and takes no part in training. An order takes
+//! effect through a seal, so every station carries it out at the same round.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Books, Digest, Keys, PublicKey, Rejection, Roster, Seal, Signature, Station, StationId, Trust,
+};
+
+/// What an operator can order.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Change {
+    /// New stations, for the end of the roster.
+    Add(Vec<Station>),
+    /// A station's new entry, with the same key. [`Trust::Removed`] takes it off the roster for good.
+    Amend(StationId, Station),
+    /// Training ends at this reading of the run's clock. The run then closes, whoever is away.
+    Finish {
+        /// The reading.
+        at_s: f32,
+    },
+    /// A new epoch, whose council starts as this one station. See [`Excerpt::refound`].
+    Refound(StationId),
+}
+
+/// The operator's signature on an order. It names the roster that results, so that the latest warrant
+/// alone proves the roster to a station that has missed any number of orders.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Warrant {
+    /// How many times the council has been founded anew.
+    pub epoch: u32,
+    /// Orders count from 1, so none can be replayed.
+    pub number: u32,
+    change: Digest,
+    roster: Digest,
+    signature: Signature,
+}
+
+/// A change, and the authority for it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Order {
+    /// The change.
+    pub change: Change,
+    /// The authority.
+    pub warrant: Warrant,
+}
+
+/// The part of the books that follows from the operator's orders.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Mandate {
+    /// The operator's key. A run without one takes no orders, and never closes.
+    pub operator: Option<PublicKey>,
+    /// The latest order's warrant.
+    pub warrant: Option<Warrant>,
+    /// Members of the council whose new entries wait until they have given up their seats.
+    pub leaving: BTreeMap<StationId, Station>,
+    /// The end of training, if the operator has set one in place of the planned one.
+    pub finish_at_s: Option<f32>,
+    /// Whether the model is final. Later seals are empty, and only help stations to catch up.
+    pub closed: bool,
+}
+
+/// A seal and the books as of it: all that a station needs in order to take up the chain there.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Excerpt {
+    /// The seal.
+    pub seal: Arc<Seal>,
+    /// The books.
+    pub books: Books,
+}
+
+/// Why an order cannot be given.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum OrderError {
+    /// Names and keys are unique for the whole run.
+    #[error("{0} has the name or the key of a station that is, or was, on the roster")]
+    Duplicate(String),
+    /// The station is not there to be changed.
+    #[error("there is no such station on the roster")]
+    Unknown,
+    /// The entry makes no sense.
+    #[error("{0} needs a name, and a link speed above zero")]
+    BadEntry(String),
+    /// The council would have nobody to sit on it.
+    #[error("the council needs a fully trusted station with an address")]
+    NoRelay,
+    /// It is too late.
+    #[error("the run has closed")]
+    Closed,
+}
+
+impl Warrant {
+    fn digest(&self) -> Digest {
+        Digest::of(&("warrant", self.epoch, self.number, self.change, self.roster))
+    }
+}
+
+impl Mandate {
+    /// How many times the council has been founded anew.
+    pub fn epoch(&self) -> u32 {
+        self.warrant.map_or(0, |warrant| warrant.epoch)
+    }
+
+    /// How many orders have been carried out.
+    pub fn orders(&self) -> u32 {
+        self.warrant.map_or(0, |warrant| warrant.number)
+    }
+
+    fn is_signed(&self, digest: &Digest, signature: &Signature, keys: &dyn Keys) -> bool {
+        self.operator.is_some_and(|operator| keys.verify(&operator, digest, signature))
+    }
+}
+
+impl Roster {
+    /// Adds a station at the end, if its entry makes sense.
+    pub fn add(&mut self, station: Station) -> Result<(), OrderError> {
+        if self.0.iter().any(|other| other.key == station.key || other.name == station.name) {
+            return Err(OrderError::Duplicate(station.name));
+        }
+        check_entry(&station)?;
+        self.0.push(station);
+        Ok(())
+    }
+
+    /// Checks that some station could sit on the council.
+    pub fn check_relays(&self) -> Result<(), OrderError> {
+        self.iter().any(|(id, _)| self.may_relay(id)).then_some(()).ok_or(OrderError::NoRelay)
+    }
+}
+
+fn check_entry(station: &Station) -> Result<(), OrderError> {
+    let sane = !station.name.is_empty() && station.link_mbit > 0.0 && station.link_mbit.is_finite();
+    sane.then_some(()).ok_or_else(|| OrderError::BadEntry(station.name.clone()))
+}
+
+impl Order {
+    /// The order that follows `books`, signed with the operator's key.
+    pub fn sign(change: Change, books: &Books, operator: &dyn Keys) -> Result<Order, OrderError> {
+        let mut warrant = books.next_warrant(&change)?;
+        warrant.signature = operator.sign(&warrant.digest());
+        Ok(Order { change, warrant })
+    }
+
+    /// Checks that this is the operator's next order, and one that a seal may carry.
+    pub(crate) fn check(&self, books: &Books, keys: &dyn Keys) -> Result<(), Rejection> {
+        let expected = books.next_warrant(&self.change).map(|warrant| warrant.digest());
+        if expected != Ok(self.warrant.digest()) || matches!(self.change, Change::Refound(_)) {
+            return Err(Rejection::Mismatch("the books as they are now"));
+        }
+        if !books.mandate.is_signed(&self.warrant.digest(), &self.warrant.signature, keys) {
+            return Err(Rejection::Mismatch("the operator's signature"));
+        }
+        Ok(())
+    }
+}
+
+impl Books {
+    /// The roster as ordered: as it will be once every leaving member has left the council.
+    pub fn ordered_roster(&self) -> Roster {
+        let mut roster = Roster::clone(&self.roster);
+        for (id, station) in &self.mandate.leaving {
+            roster.0.get_mut(id.index()).into_iter().for_each(|entry| entry.clone_from(station));
+        }
+        roster
+    }
+
+    fn next_warrant(&self, change: &Change) -> Result<Warrant, OrderError> {
+        if self.mandate.closed {
+            return Err(OrderError::Closed);
+        }
+        let mut roster = self.ordered_roster();
+        match change {
+            Change::Add(stations) => stations.iter().try_for_each(|s| roster.add(s.clone()))?,
+            Change::Amend(id, station) => {
+                let same = |old: &&Station| old.key == station.key && old.name == station.name;
+                roster.get(*id).filter(same).ok_or(OrderError::Unknown)?;
+                check_entry(station)?;
+                roster.0[id.index()] = station.clone();
+            }
+            Change::Refound(founder) if !roster.may_relay(*founder) => Err(OrderError::NoRelay)?,
+            Change::Refound(_) | Change::Finish { .. } => {}
+        }
+        roster.check_relays()?;
+        Ok(Warrant {
+            epoch: self.mandate.epoch() + u32::from(matches!(change, Change::Refound(_))),
+            number: self.mandate.orders() + 1,
+            change: Digest::of(change),
+            roster: Digest::of(&roster),
+            signature: Signature::default(),
+        })
+    }
+
+    /// Carries out an order that has been checked.
+    pub(crate) fn obey(&mut self, order: &Order) {
+        self.mandate.warrant = Some(order.warrant);
+        match &order.change {
+            Change::Add(stations) => Arc::make_mut(&mut self.roster).0.extend_from_slice(stations),
+            Change::Amend(id, station) => drop(self.mandate.leaving.insert(*id, station.clone())),
+            Change::Finish { at_s } => self.mandate.finish_at_s = Some(*at_s),
+            Change::Refound(founder) => self.council = vec![*founder],
+        }
+        self.amend_roster();
+    }
+
+    /// Makes the ordered entries that need not wait. To distrust a member before it has left Raft
+    /// could cost the council its majority, or its leader's signature.
+    pub(crate) fn amend_roster(&mut self) {
+        for (id, station) in std::mem::take(&mut self.mandate.leaving) {
+            let may_sit = station.trust == Trust::Full && station.address.is_some();
+            if self.council.contains(&id) && !may_sit {
+                self.mandate.leaving.insert(id, station);
+                continue;
+            }
+            if station.trust != Trust::Partial {
+                self.sponsors.remove(&id);
+            }
+            self.benched.remove(&id);
+            Arc::make_mut(&mut self.roster).0[id.index()] = station;
+        }
+    }
+}
+
+impl Excerpt {
+    /// Starts a new epoch from this excerpt, which must be the most advanced one that survives.
+    /// No round is added: the operator signs the same round again, over books with a new council.
+    pub fn refound(&self, founder: StationId, operator: &dyn Keys) -> Result<Excerpt, OrderError> {
+        let mut books = self.books.clone();
+        books.obey(&Order::sign(Change::Refound(founder), &books, operator)?);
+        let mut seal = Seal { books: Digest::of(&books), ..Seal::clone(&self.seal) };
+        seal.signature = operator.sign(&seal.digest());
+        Ok(Excerpt { seal: Arc::new(seal), books })
+    }
+
+    /// Checks the excerpt against `known`, the books of any earlier time, however long ago.
+    pub fn check(&self, known: &Books, keys: &dyn Keys) -> Result<(), Rejection> {
+        let (ours, theirs) = (&known.mandate, &self.books.mandate);
+        let roster = self.books.ordered_roster();
+        let roster_holds = match theirs.warrant {
+            Some(warrant) => {
+                warrant.roster == Digest::of(&roster)
+                    && ours.is_signed(&warrant.digest(), &warrant.signature, keys)
+            }
+            None => self.books.roster == known.roster && theirs.leaving.is_empty(),
+        };
+        let is_recent = (theirs.epoch(), theirs.orders()) >= (ours.epoch(), ours.orders());
+        if !roster_holds || !is_recent || theirs.operator != ours.operator {
+            return Err(Rejection::Mismatch("the operator's latest roster"));
+        }
+        let (digest, Seal { signer, signature, .. }) = (self.seal.digest(), &*self.seal);
+        let signed_on = |roster: &Roster| {
+            roster.is_trusted(*signer)
+                && keys.verify(&roster.0[signer.index()].key, &digest, signature)
+        };
+        // A leader that is leaving is trusted only by the roster before the order.
+        let still_seated = theirs.leaving.contains_key(signer) && signed_on(&known.roster);
+        if !(signed_on(&roster) || still_seated || ours.is_signed(&digest, signature, keys)) {
+            return Err(Rejection::Mismatch("a trusted station's signature"));
+        }
+        if Digest::of(&self.books) != self.seal.books {
+            return Err(Rejection::Mismatch("the seal's digest of the books"));
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests;

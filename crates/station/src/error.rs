@@ -3,7 +3,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use relaywood_proto::StartError;
+use relaywood_proto::{OrderError, StartError};
 
 /// The result of a station's operations.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -44,11 +44,28 @@ pub enum Error {
     #[error("cannot start the station's threads: {0}{remedy}", remedy = remedy(.0))]
     Threads(io::Error),
     /// The station's key is not in the roster.
-    #[error("this station's key is not on the roster of run '{0}': ask its operator to add it")]
+    #[error(
+        "this station's key is not on the roster of run '{0}': have its operator add the card, and send a new invitation"
+    )]
     NotOnRoster(String),
     /// The protocol cannot start from what it was given.
     #[error(transparent)]
     Start(#[from] StartError),
+    /// The station's model or settings are not the run's.
+    #[error("this station differs from the run:{}", lines(.0))]
+    Differs(Vec<String>),
+    /// The roster cannot be as the operator wants it.
+    #[error(transparent)]
+    Order(#[from] OrderError),
+    /// An operator's command cannot be carried out.
+    #[error("{0}")]
+    Refused(String),
+    /// No station leads the council. With it comes what is known of each seat.
+    #[error(
+        "the council has no leader. Start its members or, if most are gone for good, \
+         use `relaywood recover`:{}", lines(.0)
+    )]
+    NoLeader(Vec<String>),
     /// A slice is not as long as the model.
     #[error("the run's model has {expected} parameters, but {given} were given")]
     WrongLength {
@@ -77,6 +94,10 @@ impl Error {
     pub(crate) fn bad_file(path: &Path, problem: impl ToString) -> Error {
         Error::BadFile { path: path.to_owned(), problem: problem.to_string() }
     }
+}
+
+fn lines(items: &[String]) -> String {
+    items.iter().flat_map(|item| ["\n  ", item]).collect()
 }
 
 /// What an operator can do about the commonest errors, ready to follow the error's own text.

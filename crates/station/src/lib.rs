@@ -4,6 +4,7 @@
 //! for the network. Three more threads write to the disk, so that no fsync holds up a message.
 //! What the station does goes into its [`record`].
 
+pub mod deploy;
 mod disk;
 mod driver;
 mod error;

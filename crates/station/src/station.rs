@@ -9,7 +9,7 @@ use std::time::Instant;
 use parking_lot::Mutex;
 use relaywood_optim::Sample;
 use relaywood_proto::{
-    Event, Genesis, Micros, Node, NodeConfig, Round, StationId, UpdateId, Verdict,
+    Event, Excerpt, File, Genesis, Micros, Node, NodeConfig, Round, StationId, UpdateId, Verdict,
 };
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
@@ -38,6 +38,8 @@ pub struct Config {
     pub record: PathBuf,
     /// The run's first weights. Without them, the model is fetched from a neighbour.
     pub weights: Option<Vec<f32>>,
+    /// Books to start from if the disk has none. A station that is not in the genesis needs them.
+    pub excerpt: Option<Excerpt>,
     /// Where to listen, if not at the address that the roster gives.
     pub listen: Option<String>,
     /// What carries the bytes.
@@ -66,6 +68,7 @@ impl Config {
             state,
             record,
             weights: None,
+            excerpt: None,
             listen: None,
             transport: Arc::new(Tcp),
             tap: None,
@@ -160,7 +163,8 @@ impl Station {
     /// Reads the disk, starts listening, and sets about joining the run.
     pub fn start(mut config: Config) -> Result<Station> {
         let genesis = config.genesis.clone();
-        let id = genesis.roster.find(&config.identity.public_key());
+        let roster = config.excerpt.as_ref().map_or(&genesis.roster, |seen| &seen.books.roster);
+        let id = roster.find(&config.identity.public_key());
         let id = id.ok_or_else(|| Error::NotOnRoster(genesis.name.clone()))?;
         let mut state = State::lock(&config.state, genesis.digest(), id)?;
         let layout = genesis.settings.layout.clone();
@@ -285,8 +289,12 @@ fn restore_node(config: &mut Config, me: StationId, state: &mut State) -> Result
         weights: weights.as_deref(),
     };
     let mut failure = None;
-    let mut read =
-        |file| state.read(file).map_err(|error| failure = Some(error)).unwrap_or_default();
+    let mut read = |file| {
+        let records = state.read(file).map_err(|error| failure = Some(error)).unwrap_or_default();
+        let stand_in =
+            config.excerpt.as_ref().filter(|_| file == File::Books && records.is_empty());
+        stand_in.map_or(records, Excerpt::records)
+    };
     let node = Node::new(node_config, &mut read, 0);
     failure.map_or(Ok(()), Err)?;
     Ok(node?)

@@ -35,30 +35,32 @@ pub struct Log {
 }
 
 impl Log {
-    /// Reads a file, and cuts off a torn tail. A damaged file is left as it is, and the caller must
-    /// [`set_aside`](Self::set_aside) it.
-    pub fn open(path: PathBuf, owner: Digest) -> Result<(Log, Contents)> {
-        let mut log = Log { path, owner, synced_len: 0, handle: None };
-        let bytes = match fs::read(&log.path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                return Ok((log, Contents::default()));
-            }
-            read => Bytes::from(read.map_err(Error::disk("read", &log.path))?),
+    /// Reads a file, and changes nothing. Also gives the length of its sound part.
+    pub fn peek(path: &Path, owner: Digest) -> Result<(Contents, u64)> {
+        let bytes = match fs::read(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Default::default()),
+            read => Bytes::from(read.map_err(Error::disk("read", path))?),
         };
         let label = frame_at(&bytes, 0).and_then(|(_, label)| parse_label(&label));
         if label.is_some_and(|(found, _)| found != owner) {
             let problem = "this belongs to another run or another station: use another folder";
-            return Err(Error::bad_file(&log.path, problem));
+            return Err(Error::bad_file(path, problem));
         }
-        let (contents, sound_len) = scan(&bytes, label.map(|(_, placed_len)| placed_len));
-        if contents.damage.is_none() {
+        Ok(scan(&bytes, label.map(|(_, placed_len)| placed_len)))
+    }
+
+    /// Reads a file, and cuts off a torn tail. A damaged file is left as it is, and the caller must
+    /// [`set_aside`](Self::set_aside) it.
+    pub fn open(path: PathBuf, owner: Digest) -> Result<(Log, Contents)> {
+        let (contents, sound_len) = Log::peek(&path, owner)?;
+        let synced_len = if contents.damage.is_none() { sound_len } else { 0 };
+        if synced_len > 0 {
             // What the last process wrote may be in the page cache only, and we are about to rely on it.
-            let file = OpenOptions::new().write(true).open(&log.path);
-            file.and_then(|file| file.set_len(sound_len).and_then(|()| file.sync_all()))
-                .map_err(Error::disk("repair", &log.path))?;
-            log.synced_len = sound_len;
+            let file = OpenOptions::new().write(true).open(&path);
+            file.and_then(|file| file.set_len(synced_len).and_then(|()| file.sync_all()))
+                .map_err(Error::disk("repair", &path))?;
         }
-        Ok((log, contents))
+        Ok((Log { path, owner, synced_len, handle: None }, contents))
     }
 
     /// Keeps a damaged file under another name, and starts again with `records`.
@@ -119,9 +121,7 @@ pub fn replace_file(path: &Path, fill: impl FnOnce(&mut File) -> io::Result<()>)
     let attempt = || {
         let mut file = File::create(&draft)?;
         fill(&mut file)?;
-        file.sync_data()?;
-        fs::rename(&draft, path)?;
-        sync_parent(path)
+        put_in_place(&file, &draft, path)
     };
     let replaced = attempt();
     if replaced.is_err() {
@@ -129,6 +129,13 @@ pub fn replace_file(path: &Path, fill: impl FnOnce(&mut File) -> io::Result<()>)
         fs::remove_file(&draft).ok();
     }
     replaced.map_err(Error::disk("write", path))
+}
+
+/// Syncs a finished draft, and gives it its proper name.
+pub fn put_in_place(file: &File, draft: &Path, path: &Path) -> io::Result<()> {
+    file.sync_data()?;
+    fs::rename(draft, path)?;
+    sync_parent(path)
 }
 
 /// Makes the name of a new file or folder durable.

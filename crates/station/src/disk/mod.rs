@@ -12,7 +12,7 @@ use relaywood_proto::{Digest, File, Genesis, StationId, Ticket, Write, founding_
 use tokio::sync::mpsc::UnboundedSender;
 
 use self::log::Log;
-pub(crate) use self::log::sync_parent;
+pub(crate) use self::log::{put_in_place, replace_file, sync_parent};
 use self::writer::Writer;
 pub(crate) use self::writer::{Barrier, Report};
 use crate::{Error, Result};
@@ -30,6 +30,30 @@ pub fn prepare_state(state: &Path, genesis: &Genesis, me: StationId) -> Result<(
         folder.logs.get_mut(&write.file).expect("it was just read").replace(&write.records)?;
     }
     Ok(())
+}
+
+fn owner(run: Digest, me: StationId) -> Digest {
+    Digest::of(&(run, me))
+}
+
+fn path_of(state: &Path, file: File) -> PathBuf {
+    match file {
+        File::Outbox => state.join("outbox"),
+        File::Council => state.join("council"),
+        File::Books => state.join("books"),
+        File::Fragment(fragment) => state.join(format!("fragment-{:04}", fragment.0)),
+    }
+}
+
+pub(crate) fn exists(state: &Path, file: File) -> bool {
+    path_of(state, file).exists()
+}
+
+/// The records of a file that is only ever replaced, whether or not its station is running.
+pub(crate) fn peek(state: &Path, run: Digest, me: StationId, file: File) -> Result<Vec<Bytes>> {
+    let path = path_of(state, file);
+    let (contents, _) = Log::peek(&path, owner(run, me))?;
+    contents.damage.map_or(Ok(contents.records), |damage| Err(Error::bad_file(&path, damage)))
 }
 
 /// Creates a folder, if need be, so that it survives a power cut.
@@ -61,19 +85,13 @@ impl State {
         })?;
         // The last process may have died between a rename and the sync of its folder.
         sync_parent(&lock_path).map_err(Error::disk("sync", path))?;
-        let owner = Digest::of(&(run, me));
+        let owner = owner(run, me);
         Ok(State { path: path.to_owned(), owner, lock, logs: BTreeMap::new(), damage: Vec::new() })
     }
 
     /// The records of a file that can be relied on.
     pub fn read(&mut self, file: File) -> Result<Vec<Bytes>> {
-        let name = match file {
-            File::Outbox => "outbox".to_owned(),
-            File::Council => "council".to_owned(),
-            File::Books => "books".to_owned(),
-            File::Fragment(fragment) => format!("fragment-{:04}", fragment.0),
-        };
-        let (mut log, mut contents) = Log::open(self.path.join(name), self.owner)?;
+        let (mut log, mut contents) = Log::open(path_of(&self.path, file), self.owner)?;
         if let Some(damage) = contents.damage {
             // Each update stands alone. In the other files, a part means nothing without the rest.
             if file != File::Outbox {

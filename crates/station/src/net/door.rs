@@ -11,10 +11,10 @@ use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::Input;
-use super::greeting::{self, Answer, Hello, MAX_GREETING_LEN};
+use super::greeting::{self, Answer, Caller, Hello, MAX_GREETING_LEN};
 use super::tls::{Secured, Tls};
 use super::transport::{Listener, Stream, Transport};
+use super::{Input, desk};
 use crate::error::remedy;
 use crate::station::Shared;
 
@@ -43,11 +43,7 @@ impl Door {
     ) -> io::Result<Secured> {
         let opening = async {
             let stream = self.transport.dial(peer, address).await?;
-            let (mut stream, shown) = self.tls.connect(stream).await?;
-            if shown != key {
-                let reason = format!("the key at {address} is not the one on the roster");
-                return Err(io::Error::new(io::ErrorKind::PermissionDenied, reason));
-            }
+            let mut stream = self.tls.connect(stream, &key).await?;
             greeting::say(&mut stream, &Hello::new(self.run)).await?;
             Ok(stream)
         };
@@ -81,17 +77,19 @@ impl Door {
     async fn admit(self: Arc<Self>, stream: Box<dyn Stream>) -> io::Result<()> {
         let (mut stream, key) = self.tls.accept(stream).await?;
         let hello: Hello = greeting::hear(&mut stream, MAX_GREETING_LEN).await?;
-        let admitted = hello.admit(&key, self.run, self.shared.node.lock().chain().roster());
+        let admitted = hello.admit(&key, self.run, self.shared.node.lock().chain().books());
         let answer: Answer = admitted.clone().map(drop);
         greeting::say(&mut stream, &answer).await?;
         match admitted {
-            Ok(peer) => drop(self.inputs.send(Input::Caller(peer, Box::new(stream))).await),
-            // To close with bytes unread would reset the connection, and could destroy the reason.
-            Err(_) => {
-                stream.shutdown().await?;
-                tokio::io::copy(&mut stream, &mut tokio::io::sink()).await?;
+            Ok(Caller::Station(peer)) => {
+                self.inputs.send(Input::Caller(peer, Box::new(stream))).await.ok();
+                return Ok(());
             }
+            Ok(Caller::Operator) => desk::serve(&mut stream, &self.shared).await?,
+            Err(_) => {}
         }
-        Ok(())
+        // To close with bytes unread would reset the connection, and could destroy our last words.
+        stream.shutdown().await?;
+        tokio::io::copy(&mut stream, &mut tokio::io::sink()).await.map(drop)
     }
 }

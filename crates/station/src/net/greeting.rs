@@ -2,7 +2,7 @@
 
 use std::io;
 
-use relaywood_proto::{Digest, PublicKey, Roster, StationId};
+use relaywood_proto::{Books, Digest, PublicKey, StationId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -22,18 +22,20 @@ pub struct Hello {
 /// From the end that was dialled: a welcome, or the reason why not.
 pub type Answer = Result<(), String>;
 
+/// Who has dialled.
+#[derive(Clone, Copy)]
+pub enum Caller {
+    Station(StationId),
+    Operator,
+}
+
 impl Hello {
     pub fn new(run: Digest) -> Hello {
         Hello { version: VERSION, run }
     }
 
-    /// The station that is calling, if it belongs here.
-    pub fn admit(
-        &self,
-        key: &PublicKey,
-        run: Digest,
-        roster: &Roster,
-    ) -> Result<StationId, String> {
+    /// Who is calling, if they belong here.
+    pub fn admit(&self, key: &PublicKey, run: Digest, books: &Books) -> Result<Caller, String> {
         if self.version != VERSION {
             let theirs = self.version;
             return Err(format!("it speaks version {VERSION} of the protocol, and you {theirs}"));
@@ -41,9 +43,15 @@ impl Hello {
         if self.run != run {
             return Err(format!("it is in run {run:?}, and you are in run {:?}", self.run));
         }
-        roster.find(key).ok_or_else(|| match roster.0.iter().any(|station| station.key == *key) {
-            true => "you have been removed from the roster".to_owned(),
-            false => "your key is not on the roster: ask the operator to add it".to_owned(),
+        if books.mandate.operator == Some(*key) {
+            return Ok(Caller::Operator);
+        }
+        let roster = &books.roster;
+        roster.find(key).map(Caller::Station).ok_or_else(|| {
+            match roster.0.iter().any(|station| station.key == *key) {
+                true => "you have been removed from the roster".to_owned(),
+                false => "your key is not on the roster: ask the operator to add it".to_owned(),
+            }
         })
     }
 }

@@ -1,6 +1,7 @@
 //! A station's connections. See `docs/transport.md`.
 
 mod connection;
+mod desk;
 mod door;
 mod greeting;
 mod lanes;
@@ -15,6 +16,7 @@ use relaywood_proto::{Chain, Lane, Link, Message, Micros, Node, Roster, StationI
 use tokio::task::AbortHandle;
 
 use self::connection::{Connection, News, Queue};
+pub(crate) use self::desk::{Reply, Request, visit};
 pub(crate) use self::door::Door;
 pub use self::lanes::Outgoing;
 use self::tls::Secured;

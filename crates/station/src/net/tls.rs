@@ -67,11 +67,17 @@ impl Tls {
         Tls { connector: Arc::new(client).into(), acceptor: Arc::new(server).into(), traffic }
     }
 
-    /// Secures a connection that we dialled, and gives the key that the far end holds.
-    pub async fn connect(&self, stream: Box<dyn Stream>) -> io::Result<(Secured, PublicKey)> {
+    /// Secures a connection that we dialled, if the far end holds `key`.
+    pub async fn connect(&self, stream: Box<dyn Stream>, key: &PublicKey) -> io::Result<Secured> {
         // Stations are known by key. An address as the name keeps it out of the handshake.
         let name = ServerName::from(Ipv4Addr::UNSPECIFIED);
-        with_peer_key(self.connector.connect(name, self.wrap(stream)).await?.into())
+        match with_peer_key(self.connector.connect(name, self.wrap(stream)).await?.into())? {
+            (stream, shown) if shown == *key => Ok(stream),
+            _ => Err(io::Error::new(
+                io::ErrorKind::PermissionDenied,
+                "whatever answers there does not hold the key on the roster",
+            )),
+        }
     }
 
     /// Secures a connection that we took, and gives the key that the far end holds.

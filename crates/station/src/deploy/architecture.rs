@@ -1,0 +1,222 @@
+//! The named tensors behind the flat list of parameters, and their form as safetensors.
+
+use std::borrow::Cow;
+use std::fs;
+use std::path::Path;
+
+use relaywood_proto::Genesis;
+use safetensors::{Dtype, SafeTensors};
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, Result};
+
+/// One of the model's trained tensors.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tensor {
+    /// Its name, as in a PyTorch `state_dict`.
+    pub name: String,
+    /// Its dimensions, outermost first.
+    pub shape: Vec<usize>,
+}
+
+impl Tensor {
+    /// How many values it has.
+    pub fn parameters(&self) -> usize {
+        self.shape.iter().product()
+    }
+}
+
+/// A model's trained tensors, in the order in which they make up its flat list of parameters.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Architecture(pub Vec<Tensor>);
+
+impl Architecture {
+    /// The architecture that a run was founded with. One that gave none has a single flat tensor.
+    pub fn of(genesis: &Genesis) -> Architecture {
+        serde_json::from_str(&genesis.settings.model).unwrap_or_else(|_| {
+            let shape = vec![genesis.settings.layout.parameters];
+            Architecture(vec![Tensor { name: "parameters".to_owned(), shape }])
+        })
+    }
+
+    /// The form that it takes in a run's settings.
+    pub fn describe(&self) -> String {
+        serde_json::to_string(self).expect("names and numbers are always JSON")
+    }
+
+    /// The model's size.
+    pub fn parameters(&self) -> usize {
+        self.0.iter().map(Tensor::parameters).sum()
+    }
+
+    /// Each tensor as rows and columns, which is how the optimiser sees it.
+    pub fn matrices(&self) -> Vec<[usize; 2]> {
+        let matrix = |tensor: &Tensor| match tensor.shape.split_first() {
+            Some((rows, rest)) => [*rows, rest.iter().product()],
+            None => [1, 1],
+        };
+        self.0.iter().map(matrix).collect()
+    }
+
+    /// Checks that a station's model has this run's tensors, in any order, and names all that differ.
+    pub fn check(&self, station: &Architecture) -> Result<()> {
+        let mut differences = Vec::new();
+        for Tensor { name, shape } in &self.0 {
+            match station.find(name) {
+                None => differences.push(format!("{name} {shape:?} is in the run, but not here")),
+                Some(Tensor { shape: here, .. }) if here != shape => {
+                    differences.push(format!("{name} is {shape:?} in the run, but {here:?} here"));
+                }
+                Some(_) => {}
+            }
+        }
+        for Tensor { name, shape } in station.0.iter().filter(|t| self.find(&t.name).is_none()) {
+            differences.push(format!("{name} {shape:?} is here, but not in the run"));
+        }
+        if differences.is_empty() { Ok(()) } else { Err(Error::Differs(differences)) }
+    }
+
+    fn find(&self, name: &str) -> Option<&Tensor> {
+        self.0.iter().find(|tensor| tensor.name == name)
+    }
+
+    /// Reads every floating-point tensor of a safetensors file, in order of name, as a flat list.
+    pub fn load(path: &Path) -> Result<(Architecture, Vec<f32>)> {
+        let bytes = fs::read(path).map_err(Error::disk("read", path))?;
+        let file = parse(path, &bytes)?;
+        let floats = file.iter().filter(|(_, view)| FLOATS.contains(&view.dtype()));
+        let mut tensors: Vec<_> = floats
+            .map(|(name, view)| Tensor { name: name.to_owned(), shape: view.shape().to_vec() })
+            .collect();
+        tensors.sort_by(|a, b| a.name.cmp(&b.name));
+        let architecture = Architecture(tensors);
+        let weights = architecture.flatten(path, &file)?;
+        Ok((architecture, weights))
+    }
+
+    /// Reads this architecture's tensors from a safetensors file, which may hold others too.
+    pub fn read(&self, path: &Path) -> Result<Vec<f32>> {
+        let bytes = fs::read(path).map_err(Error::disk("read", path))?;
+        self.flatten(path, &parse(path, &bytes)?)
+    }
+
+    fn flatten(&self, path: &Path, file: &SafeTensors) -> Result<Vec<f32>> {
+        let mut weights = Vec::with_capacity(self.parameters());
+        for Tensor { name, shape } in &self.0 {
+            let view = file.tensor(name).ok().filter(|view| view.shape() == shape);
+            let Some(view) = view.filter(|view| FLOATS.contains(&view.dtype())) else {
+                return Err(Error::bad_file(path, format!("it has no float {name} of {shape:?}")));
+            };
+            let pairs = view.data().as_chunks().0.iter();
+            match view.dtype() {
+                Dtype::BF16 => {
+                    weights.extend(pairs.map(|b| half::bf16::from_le_bytes(*b).to_f32()))
+                }
+                Dtype::F16 => weights.extend(pairs.map(|b| half::f16::from_le_bytes(*b).to_f32())),
+                _ => {
+                    weights.extend(view.data().as_chunks().0.iter().map(|b| f32::from_le_bytes(*b)))
+                }
+            }
+        }
+        if weights.is_empty() || !weights.iter().all(|weight| weight.is_finite()) {
+            return Err(Error::bad_file(path, "it holds no weights, or some that are not finite"));
+        }
+        Ok(weights)
+    }
+
+    /// Writes `weights` as f32 safetensors. If `rest` names a safetensors file, its other tensors
+    /// (frozen ones, say) are copied in, so that `load_state_dict` finds every key.
+    pub fn write(&self, weights: &[f32], rest: Option<&Path>, path: &Path) -> Result<()> {
+        if weights.len() != self.parameters() {
+            return Err(Error::WrongLength { expected: self.parameters(), given: weights.len() });
+        }
+        let (mut tensors, mut start) = (Vec::new(), 0);
+        for tensor in &self.0 {
+            let data = bytemuck::cast_slice(&weights[start..][..tensor.parameters()]);
+            tensors.push((tensor.name.clone(), Stored(Dtype::F32, tensor.shape.clone(), data)));
+            start += tensor.parameters();
+        }
+        let bytes =
+            rest.map(|rest| fs::read(rest).map_err(Error::disk("read", rest))).transpose()?;
+        if let Some((rest, bytes)) = rest.zip(bytes.as_ref()) {
+            let others = parse(rest, bytes)?.tensors().into_iter();
+            for (name, view) in others.filter(|(name, _)| self.find(name).is_none()) {
+                tensors.push((name, Stored(view.dtype(), view.shape().to_vec(), view.data())));
+            }
+        }
+        let draft = path.with_extension("new");
+        safetensors::serialize_to_file(tensors, None, &draft)
+            .map_err(|error| Error::bad_file(path, format!("cannot be written: {error}")))?;
+        fs::File::open(&draft)
+            .and_then(|file| crate::disk::put_in_place(&file, &draft, path))
+            .map_err(Error::disk("write", path))
+    }
+}
+
+const FLOATS: [Dtype; 3] = [Dtype::F32, Dtype::BF16, Dtype::F16];
+
+fn parse<'a>(path: &Path, bytes: &'a [u8]) -> Result<SafeTensors<'a>> {
+    let parsed = SafeTensors::deserialize(bytes);
+    parsed.map_err(|error| Error::bad_file(path, format!("not a safetensors file: {error}")))
+}
+
+/// A tensor on its way into a file.
+struct Stored<'a>(Dtype, Vec<usize>, &'a [u8]);
+
+impl safetensors::View for Stored<'_> {
+    fn dtype(&self) -> Dtype {
+        self.0
+    }
+
+    fn shape(&self) -> &[usize] {
+        &self.1
+    }
+
+    fn data(&self) -> Cow<'_, [u8]> {
+        self.2.into()
+    }
+
+    fn data_len(&self) -> usize {
+        self.2.len()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn architecture(tensors: &[(&str, &[usize])]) -> Architecture {
+        let tensor = |(name, shape): &(&str, &[usize])| Tensor {
+            name: (*name).to_owned(),
+            shape: shape.to_vec(),
+        };
+        Architecture(tensors.iter().map(tensor).collect())
+    }
+
+    #[test]
+    fn every_difference_is_named() {
+        let run = architecture(&[("a", &[2, 3]), ("b", &[2]), ("c", &[1])]);
+        assert!(run.check(&architecture(&[("c", &[1]), ("b", &[2]), ("a", &[2, 3])])).is_ok());
+        let Err(Error::Differs(found)) =
+            run.check(&architecture(&[("a", &[3, 2]), ("b", &[2]), ("d", &[4])]))
+        else {
+            panic!("the models differ")
+        };
+        let expected = [
+            "a is [2, 3] in the run, but [3, 2] here",
+            "c [1] is in the run, but not here",
+            "d [4] is here, but not in the run",
+        ];
+        assert_eq!(found, expected);
+    }
+
+    #[test]
+    fn an_export_has_the_trained_tensors_and_the_rest_as_they_were() {
+        let folder = tempfile::tempdir().unwrap();
+        let (start, export) = (folder.path().join("start"), folder.path().join("export"));
+        let whole = architecture(&[("frozen", &[1]), ("trained", &[1, 2])]);
+        whole.write(&[1.0, 2.0, 3.0], None, &start).unwrap();
+        architecture(&[("trained", &[1, 2])]).write(&[4.0, 5.0], Some(&start), &export).unwrap();
+        assert_eq!(Architecture::load(&export).unwrap(), (whole, vec![1.0, 4.0, 5.0]));
+    }
+}

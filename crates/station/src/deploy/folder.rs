@@ -1,0 +1,196 @@
+//! A station's folder: its key, its run, its state and its record.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use relaywood_proto::{File, Genesis, Round, StationId, saved_chain, saved_params};
+use serde::{Deserialize, Serialize};
+
+use super::invitation::{self, Invitation};
+use super::{Architecture, Card, read_toml, write_toml};
+use crate::disk::{self, create_folder};
+use crate::{Config, Error, Identity, Result, prepare_state};
+
+/// `station.toml`: the settings that concern this station alone.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Local {
+    /// Where to listen. The default is the port on the roster, on all of the machine's addresses.
+    pub listen: Option<String>,
+}
+
+/// What [`Folder::export`] wrote.
+#[derive(Clone, Copy, Debug)]
+pub struct Exported {
+    /// The newest round in it.
+    pub round: Round,
+    /// Whether it is the run's final model. If not, it is the station's latest checkpoint.
+    pub is_final: bool,
+}
+
+/// The folder of a station that has joined a run.
+pub struct Folder {
+    path: PathBuf,
+    identity: Identity,
+    invitation: Invitation,
+    id: StationId,
+}
+
+impl Folder {
+    /// Makes the folder and its key, unless they exist, and writes `card.toml` for the operator. The
+    /// card's `key` is filled in here.
+    pub fn enrol(path: &Path, mut card: Card, local: &Local) -> Result<PathBuf> {
+        card.check().map_err(|problem| Error::Refused(problem.to_owned()))?;
+        create_folder(path)?;
+        let key_path = path.join("key");
+        if !key_path.exists() {
+            Identity::generate().save(&key_path)?;
+        }
+        card.key = Identity::load(&key_path)?.public_key().0;
+        write_toml(&path.join("station.toml"), local)?;
+        let card_path = path.join("card.toml");
+        write_toml(&card_path, &card).map(|()| card_path)
+    }
+
+    /// Joins the run of an invitation. To do so again changes nothing.
+    pub fn join(path: &Path, invitation_path: &Path) -> Result<Folder> {
+        let invitation = Invitation::load(invitation_path)?;
+        if Invitation::is_in(path) {
+            let folder = Folder::open(path)?;
+            return check_same_run(folder.genesis(), &invitation.genesis).map(|()| folder);
+        }
+        let folder = Folder::with(path, invitation)?;
+        let weights = Invitation::weights_in(invitation_path);
+        if weights.exists() || folder.genesis().council.contains(&folder.id) {
+            invitation::copy(&weights, &Invitation::weights_in(path))?;
+        }
+        if !disk::exists(&folder.state(), File::Outbox) {
+            prepare_state(&folder.state(), folder.genesis(), folder.id)?;
+        }
+        // This comes last. From here on, an empty state folder means a lost disk.
+        folder.invitation.save(path)?;
+        Ok(folder)
+    }
+
+    /// Opens the folder of a station that has joined.
+    pub fn open(path: &Path) -> Result<Folder> {
+        if !Invitation::is_in(path) {
+            let problem = "no station here has joined a run: it needs the operator's invitation";
+            return Err(Error::bad_file(path, problem));
+        }
+        Folder::with(path, Invitation::load(path)?)
+    }
+
+    fn with(path: &Path, invitation: Invitation) -> Result<Folder> {
+        if !path.join("key").exists() {
+            return Err(Error::bad_file(
+                path,
+                "no station is enrolled here: `relaywood enrol` one",
+            ));
+        }
+        let identity = Identity::load(&path.join("key"))?;
+        let id = invitation.books().roster.find(&identity.public_key());
+        let id = id.ok_or_else(|| Error::NotOnRoster(invitation.genesis.name.clone()))?;
+        Ok(Folder { path: path.to_owned(), identity, invitation, id })
+    }
+
+    /// The folder.
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// The run.
+    pub fn genesis(&self) -> &Arc<Genesis> {
+        &self.invitation.genesis
+    }
+
+    /// The run's model.
+    pub fn architecture(&self) -> Architecture {
+        Architecture::of(self.genesis())
+    }
+
+    fn state(&self) -> PathBuf {
+        self.path.join("state")
+    }
+
+    /// What it takes to start the station, or to start it again.
+    pub fn config(&self) -> Result<Config> {
+        let local: Local = read_toml(&self.path.join("station.toml"))?;
+        let (genesis, identity) = (self.genesis().clone(), self.identity.clone());
+        let mut config = Config::new(genesis, identity, self.state(), self.path.join("record"));
+        config.excerpt.clone_from(&self.invitation.excerpt);
+        let card = Card::load(&self.path.join("card.toml"))?;
+        config.listen = local.listen.or(card.address.as_deref().map(on_all_addresses));
+
+        let mut fragments = self.genesis().settings.layout.fragment_ids();
+        let checkpointed = fragments.all(|id| disk::exists(&config.state, File::Fragment(id)));
+        let weights = Invitation::weights_in(&self.path);
+        if !checkpointed && weights.exists() {
+            config.weights = Some(self.architecture().read(&weights)?);
+        }
+        Ok(config)
+    }
+
+    /// Writes `weights` as safetensors, with the first weights' untrained tensors beside them.
+    pub fn write_model(&self, weights: &[f32], to: &Path) -> Result<()> {
+        let rest = Some(Invitation::weights_in(&self.path)).filter(|path| path.exists());
+        self.architecture().write(weights, rest.as_deref(), to)
+    }
+
+    /// Writes the model in the station's checkpoint. The station may be running.
+    pub fn export(&self, to: &Path) -> Result<Exported> {
+        let (genesis, state) = (self.genesis(), self.state());
+        let read = |file| disk::peek(&state, genesis.digest(), self.id, file);
+        let chain = saved_chain(genesis, &read(File::Books)?);
+        let layout = chain.layout();
+        let mut exported = Exported { round: Round(0), is_final: chain.books().mandate.closed };
+        let mut weights = vec![0.0; layout.parameters];
+        for (id, mark) in layout.fragment_ids().zip(&chain.books().marks) {
+            let saved = saved_params(layout, id, &read(File::Fragment(id))?);
+            let problem = "there is no checkpoint of the whole model yet: try again shortly";
+            let (round, params) = saved.ok_or_else(|| Error::bad_file(&state, problem))?;
+            layout.scatter(id, params.weights(), &mut weights);
+            exported.round = exported.round.max(round);
+            exported.is_final &= relaywood_proto::Digest::of_params(&params) == mark.state;
+        }
+        self.write_model(&weights, to).map(|()| exported)
+    }
+}
+
+/// A roster's address may be that of a router in front of the machine, so only its port is taken.
+/// A loopback address is kept, because whoever chose it meant the port to stay private.
+fn on_all_addresses(address: &str) -> String {
+    let (host, port) = address.rsplit_once(':').unwrap_or_default();
+    match host {
+        _ if matches!(host, "localhost" | "[::1]") || host.starts_with("127.") => {
+            address.to_owned()
+        }
+        _ if host.starts_with('[') => format!("[::]:{port}"),
+        _ => format!("0.0.0.0:{port}"),
+    }
+}
+
+/// Names every way in which an invitation's run is not the one that has been joined.
+fn check_same_run(joined: &Genesis, invited: &Genesis) -> Result<()> {
+    if joined.digest() == invited.digest() {
+        return Ok(());
+    }
+    let (ours, theirs) = (serde_json::json!(joined.settings), serde_json::json!(invited.settings));
+    let mut differences = vec![format!(
+        "this folder has joined run '{}' ({:?}), and the invitation is to '{}' ({:?}): use another",
+        joined.name,
+        joined.digest(),
+        invited.name,
+        invited.digest(),
+    )];
+    for (key, here) in ours.as_object().into_iter().flatten() {
+        if *here != theirs[key] && !["model", "layout", "operator"].contains(&key.as_str()) {
+            differences.push(format!("{key} is {} in the run, but {here} here", theirs[key]));
+        }
+    }
+    if let Err(Error::Differs(tensors)) = Architecture::of(invited).check(&Architecture::of(joined))
+    {
+        differences.extend(tensors);
+    }
+    Err(Error::Differs(differences))
+}

@@ -1,0 +1,67 @@
+//! The operator's visits: one request and one reply on each connection.
+
+use std::io;
+
+use relaywood_proto::{Digest, Excerpt, Micros, Node, Order, Roster, StationId, Status};
+use serde::{Deserialize, Serialize};
+
+use super::greeting::{self, Answer, Hello, MAX_GREETING_LEN};
+use super::tls::{Secured, Tls};
+use super::transport::{Tcp, Transport};
+use crate::station::Shared;
+
+/// Room for the books of a very large run.
+const MAX_LEN: usize = 16 << 20;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Request {
+    Standing,
+    Books,
+    Order(Box<Order>),
+    Refound(Box<Excerpt>),
+}
+
+/// Every reply says where the station stands, after it has dealt with the request.
+#[derive(Serialize, Deserialize)]
+pub struct Reply {
+    pub status: Status,
+    pub epoch: u32,
+    pub books: Option<Excerpt>,
+}
+
+/// The station's side, once the caller has proved to be the operator.
+pub async fn serve(stream: &mut Secured, shared: &Shared) -> io::Result<()> {
+    let request = greeting::hear(stream, MAX_LEN).await?;
+    let reply = {
+        let mut node = shared.node.lock();
+        answer(&mut node, shared.now(), request)
+    };
+    greeting::say(stream, &reply).await
+}
+
+fn answer(node: &mut Node, now: Micros, request: Request) -> Result<Reply, String> {
+    let books = match request {
+        Request::Standing => Ok(None),
+        Request::Books => Ok(node.chain().excerpt()),
+        Request::Order(order) => node.handle_order(now, *order).map(|()| None),
+        Request::Refound(start) => node.handle_refounding(now, *start).map(|()| None),
+    };
+    let books = books.map_err(|rejection| format!("the request {rejection}"))?;
+    Ok(Reply { status: node.status(), epoch: node.chain().books().mandate.epoch(), books })
+}
+
+/// The operator's side.
+pub async fn visit(
+    tls: &Tls,
+    (run, roster): (Digest, &Roster),
+    station: StationId,
+    request: &Request,
+) -> io::Result<Reply> {
+    let entry = &roster.0[station.index()];
+    let address = entry.address.as_ref().ok_or_else(|| io::Error::other("it only dials out"))?;
+    let mut stream = tls.connect(Tcp.dial(station, address).await?, &entry.key).await?;
+    greeting::say(&mut stream, &Hello::new(run)).await?;
+    greeting::hear::<Answer>(&mut stream, MAX_GREETING_LEN).await?.map_err(io::Error::other)?;
+    greeting::say(&mut stream, request).await?;
+    greeting::hear::<Result<Reply, String>>(&mut stream, MAX_LEN).await?.map_err(io::Error::other)
+}

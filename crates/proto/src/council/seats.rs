@@ -105,9 +105,12 @@ impl Watch {
 
         // A voter goes only once its successor votes, so a repair never leaves the council smaller.
         let is_full = well.iter().filter(|id| votes(id)).count() >= size;
-        // An operator's order does not wait for a successor that there may never be. A leader that is
-        // leaving hands over instead, and the next one removes it.
-        let may_go = |id: &StationId| is_full || !votes(id) || leaving.contains_key(id);
+        // An operator's order waits only until the rest have a majority: there may be no successor.
+        // A leader that is leaving hands over instead, and the next one removes it.
+        let present = |id: &&StationId| votes(id) && (**id == me || self.seats[id].is_heard(now));
+        let can_spare = 2 * well.iter().filter(present).count() >= members.voters.len();
+        let may_go =
+            |id: &StationId| is_full || !votes(id) || can_spare && leaving.contains_key(id);
         let replaced = lost.iter().find(|id| may_go(id) && **id != me);
         // A member that came back too late to stop its replacement leaves one seat too many.
         let usefulness = |id: &&StationId| (votes(id), self.seats[id].matched);

@@ -64,7 +64,9 @@ impl Guest {
 
     /// The schedule by which the guest's parcels would be in time for `ours`.
     pub fn schedule(&self, ours: Schedule) -> Option<Schedule> {
-        let parcel = self.ping_delays.quantile(0.5)? + self.parcel_extras.allowance().unwrap_or(0);
+        // A guest that is told to aim beyond the horizon sends no parcel that could correct the figure.
+        let extra = self.parcel_extras.allowance().unwrap_or(0).min(8 * ours.period);
+        let parcel = self.ping_delays.quantile(0.5)? + extra;
         let delay = self.ping_delays.allowance()?.max(parcel);
         Some(Schedule { at: ours.at - delay - MARGIN, ..ours })
     }

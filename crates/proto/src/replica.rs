@@ -123,6 +123,12 @@ impl Replica {
         self.layout.fragment_ids().all(|id| self.current(chain, id).is_some())
     }
 
+    /// The newest round up to which no fragment lacks a step.
+    pub fn reached(&self) -> Option<Round> {
+        let awaited = |id| Some(self.layout.next_round(id, self.get(id)?.round));
+        self.layout.fragment_ids().map(awaited).min().flatten().map(|round| Round(round.0 - 1))
+    }
+
     /// The fragments that following the seals will not make current, with the rounds they have reached.
     pub fn behind(&self, chain: &Chain) -> impl Iterator<Item = (FragmentId, Option<Round>)> {
         self.layout.fragment_ids().filter_map(move |id| {

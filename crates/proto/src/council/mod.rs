@@ -41,8 +41,8 @@ const MAX_UNSYNCED: usize = 256;
 pub(crate) struct Circumstances<'a> {
     /// The seats according to the books, best link first.
     pub seats: &'a [StationId],
-    /// The newest seal, if the whole model is at it.
-    pub whole_at: Option<Round>,
+    /// The newest round that the books and every fragment have reached. The log can take them on.
+    pub reached: Option<Round>,
     /// The newest round that checkpoints cover.
     pub durable: Option<Round>,
     /// The longest usual round trip to another member.
@@ -363,9 +363,8 @@ impl Council {
             effects.is_due(now, now + tick);
             let disk_is_stuck =
                 self.unsynced.front().is_some_and(|batch| now - batch.since > 8 * timeout);
-            let fit = self.is_voting()
-                && !disk_is_stuck
-                && around.whole_at >= Some(self.log().base.round);
+            let fit =
+                self.is_voting() && !disk_is_stuck && around.reached >= Some(self.log().base.round);
             let others = around.seats.iter().filter(|id| Some(**id) != self.last_leader);
             let rank = others.take_while(|id| **id != self.me).count();
             let raft = &mut self.raft.raft;
@@ -373,7 +372,11 @@ impl Council {
                 raft.become_follower(raft.term, 0);
             }
             // This replaces the library's own draw, which a seed could not replay.
-            let turn = ELECTION_TICKS + 1 + rank * STAGGER_TICKS;
+            let mut turn = ELECTION_TICKS + 1 + rank * STAGGER_TICKS;
+            // Two members that have split a vote may hold the same rank, and would split the next.
+            if raft.state != StateRole::Follower {
+                turn += self.nonce.rotate_right(4 * (raft.term % 16) as u32) as usize % 16;
+            }
             // A lone voter wins at once, and the library would panic if its log were not synced.
             let stands = fit && raft.raft_log.persisted == raft.raft_log.last_index();
             raft.set_randomized_election_timeout(if stands { turn } else { usize::MAX - 1 });

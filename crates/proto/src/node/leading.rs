@@ -57,6 +57,7 @@ impl Node {
                     round_trip.max(self.links.round_trip(peer).unwrap_or(0).min(5 * SECOND));
             }
             let whole_at = self.replica.is_whole(&self.chain).then(|| self.chain.round());
+            let reached = self.replica.reached().min(Some(self.chain.round()));
             let durable = self.checkpoints.durable_round(self.chain.layout());
             if let Some(round) =
                 council.awaited_checkpoint().filter(|round| Some(*round) <= whole_at)
@@ -65,7 +66,7 @@ impl Node {
             }
             council.advance(
                 self.now,
-                &Circumstances { seats: &seats, whole_at, durable, round_trip },
+                &Circumstances { seats: &seats, reached, durable, round_trip },
                 &mut self.effects,
             );
         }

@@ -189,12 +189,19 @@ impl Uplink {
         }
         let round_trip = links.round_trip(parent.station).unwrap_or(0);
         let patience = 3 * situation.period + round_trip + 200 * MS;
-        let patience = if situation.whole { patience } else { 30 * SECOND.max(patience) };
+        let is_fetching = !situation.whole && !self.has_outrun_parent(links);
+        let patience = if is_fetching { patience.max(30 * SECOND) } else { patience };
         if now > situation.progress_at.max(parent.since) + patience {
             return Some(Trouble::Stalled);
         }
         let late = overdue_at.is_some_and(|(late_at, _)| effects.is_due(now, late_at));
         late.then_some(Trouble::Late)
+    }
+
+    /// A parent cannot give us a fragment as of books that are newer than its own.
+    fn has_outrun_parent(&self, links: &Links) -> bool {
+        let answer = self.parent.and_then(|parent| links.answer(parent.station));
+        answer.is_some_and(|answer| answer.lead < 0)
     }
 
     /// The stations worth asking now, best first, each with whether it is a last resort. The list
@@ -249,6 +256,7 @@ impl Uplink {
         let desperate = now - since >= DESPERATE;
         let current = self.parent.map(|parent| parent.station);
         let current_place = candidates.iter().position(|(id, _)| Some(*id) == current);
+        let lacks_donor = !situation.whole && (current.is_none() || self.has_outrun_parent(links));
         let trailing_lead = self.trailing_lead(now, situation, links);
 
         for (place, &(station, last_resort)) in candidates.iter().enumerate() {
@@ -262,7 +270,8 @@ impl Uplink {
             }
             // Old news will not do in a search: whatever hit the parent may have hit this one too.
             // With no leader anywhere, newer books still say who has to be asked for one.
-            let of_use = pulse.rooted || *lead > 0;
+            let has_our_fragments = lacks_donor && *lead >= 0;
+            let of_use = pulse.rooted || *lead > 0 || has_our_fragments;
             let available = *at >= since && (!last_resort || desperate && of_use);
             let better = current_place.is_none_or(|current| place < current) && !last_resort;
             let healthy = pulse.rooted && shun.is_none();
@@ -271,6 +280,9 @@ impl Uplink {
                 Some(Trouble::Silent) if available => ("the parent fell silent", true),
                 Some(Trouble::Faulty(fault)) if available => (fault, true),
                 Some(Trouble::Stalled) if available && *lead >= 2 => ("no seals came", true),
+                Some(Trouble::Stalled) if available && has_our_fragments => {
+                    ("the parent was behind our books", false)
+                }
                 None if healthy && trailing_lead.is_some_and(|limit| *lead >= limit) => {
                     self.trailing_moves += 1;
                     ("seals came too slowly", true)

@@ -28,6 +28,8 @@ pub struct Settings {
     pub layout: Layout,
     /// The rate that suits synchronous SGD with momentum 0.9 on this task.
     pub sync_rate: f32,
+    /// The rate that suits synchronous Adam, if that is what the user knows.
+    pub adam_rate: Option<f32>,
     /// How long training is meant to take. The rate falls towards the end.
     pub planned_s: f32,
     /// The L2 distance that one message can move the model. Infinity lifts every limit on norms.
@@ -63,6 +65,7 @@ impl Settings {
             model: String::new(),
             layout: Layout::choose(shapes, slowest_mbit),
             sync_rate,
+            adam_rate: None,
             planned_s,
             // Far more than an honest round needs, and far less than would erase the model.
             norm_bound: (norm / 4.0).max(1.0),

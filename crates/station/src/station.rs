@@ -207,6 +207,12 @@ impl Station {
         Ok(look(&self.shared.node.lock()))
     }
 
+    /// Looks at the node, unless that would mean waiting for it.
+    pub fn glance<T>(&self, look: impl FnOnce(&Node) -> T) -> Result<Option<T>> {
+        self.shared.check_running()?;
+        Ok(self.shared.node.try_lock().map(|node| look(&node)))
+    }
+
     /// How the station is doing.
     pub fn status(&self) -> Result<Status> {
         let node = self.inspect(Node::status)?;

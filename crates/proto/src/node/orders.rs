@@ -16,7 +16,7 @@ impl Node {
     }
 
     /// Whether the operator's run has had its training time. Stations then cut no more updates.
-    pub(super) fn is_over(&self) -> bool {
+    pub fn is_over(&self) -> bool {
         let elapsed_s = self.chain.head().map_or(0.0, |seal| seal.elapsed_ms as f32 / 1e3);
         self.chain.books().mandate.operator.is_some()
             && self.chain.is_overtime(elapsed_s, &self.genesis.settings)

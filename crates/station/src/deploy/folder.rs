@@ -122,19 +122,26 @@ impl Folder {
         let card = Card::load(&self.path.join("card.toml"))?;
         config.listen = local.listen.or(card.address.as_deref().map(on_all_addresses));
 
-        let mut fragments = self.genesis().settings.layout.fragment_ids();
-        let checkpointed = fragments.all(|id| disk::exists(&config.state, File::Fragment(id)));
         let weights = Invitation::weights_in(&self.path);
-        if !checkpointed && weights.exists() {
+        if !self.has_checkpoint() && weights.exists() {
             config.weights = Some(self.architecture().read(&weights)?);
         }
         Ok(config)
     }
 
-    /// Writes `weights` as safetensors, with the first weights' untrained tensors beside them.
+    /// Whether the station has saved every fragment, and so has no more use for the first weights.
+    pub fn has_checkpoint(&self) -> bool {
+        let mut fragments = self.genesis().settings.layout.fragment_ids();
+        fragments.all(|id| disk::exists(&self.state(), File::Fragment(id)))
+    }
+
+    /// Writes `weights` as safetensors. Beside them go the buffers that this station's trainer has
+    /// saved, and the first weights' other tensors.
     pub fn write_model(&self, weights: &[f32], to: &Path) -> Result<()> {
-        let rest = Some(Invitation::weights_in(&self.path)).filter(|path| path.exists());
-        self.architecture().write(weights, rest.as_deref(), to)
+        let mut rest =
+            vec![self.path.join("buffers.safetensors"), Invitation::weights_in(&self.path)];
+        rest.retain(|path| path.exists());
+        self.architecture().write(weights, &rest, to)
     }
 
     /// Writes the model in the station's checkpoint. The station may be running.

@@ -10,7 +10,7 @@ mod folder;
 mod invitation;
 mod operator;
 
-pub use architecture::{Architecture, Tensor};
+pub use architecture::{Architecture, Rate, Tensor};
 pub use card::Card;
 pub use folder::{Exported, Folder, Local};
 pub use operator::{Founding, Operator, Recovery};

@@ -13,8 +13,8 @@ use relaywood_proto::{
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
-use super::Architecture;
 use super::invitation::{self, Invitation};
+use super::{Architecture, Rate};
 use crate::disk::create_folder;
 use crate::net::{Reply, Request, Tls, visit};
 use crate::{Error, Identity, Result};
@@ -35,8 +35,8 @@ pub struct Founding {
     pub stations: Vec<Station>,
     /// A safetensors file of the model's first weights.
     pub weights: PathBuf,
-    /// The rate that suits synchronous SGD with momentum 0.9 on this task.
-    pub sync_rate: f32,
+    /// The rate that suits synchronous SGD with momentum 0.9, unless the file gives a rate.
+    pub sync_rate: Option<f32>,
     /// How long training is meant to take.
     pub planned_s: f32,
 }
@@ -75,22 +75,23 @@ impl Operator {
             return Err(Error::bad_file(path, "a run has been founded here: use another folder"));
         }
         let Founding { name, stations, weights: start, sync_rate, planned_s } = founding;
-        if ![sync_rate, planned_s].iter().all(|value| *value > 0.0 && value.is_finite()) {
+        let (architecture, weights) = Architecture::load(&start)?;
+        let no_rate = || Error::bad_file(&start, "it names no learning rate: give one");
+        let rate = sync_rate.map(Rate::Sgd).or(architecture.rate).ok_or_else(no_rate)?;
+        let (Rate::Sgd(value) | Rate::Adam(value)) = rate;
+        if ![value, planned_s].iter().all(|value| *value > 0.0 && value.is_finite()) {
             return Err(Error::Refused("the rate and the duration must be above zero".to_owned()));
         }
         let mut roster = Roster::default();
         stations.into_iter().try_for_each(|station| roster.add(station))?;
         roster.check_relays()?;
-        let (architecture, weights) = Architecture::load(&start)?;
 
         create_folder(&folder)?;
         let key_path = path.join("operator.key");
         // A key that served another run would make that run's orders good in this one.
         let identity = Identity::generate();
         identity.save(&key_path)?;
-        let shapes = architecture.matrices();
-        let mut settings = Settings::new(&weights, &shapes, &roster, sync_rate, planned_s);
-        settings.model = architecture.describe();
+        let mut settings = architecture.settings(&weights, &roster, rate, planned_s);
         settings.operator = Some(identity.public_key());
         adjust(&mut settings);
         let genesis = Arc::new(Genesis::new(name, settings, roster, &weights, |_| true));

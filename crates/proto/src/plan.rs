@@ -3,7 +3,8 @@
 //! The plan is a set of arms. The head of each arm attaches to whoever leads the council, so a change
 //! of leader needs no new plan. Safety never depends on any of this.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
 use crate::layout::NOMINAL_BITS;
 use crate::{FragmentId, Roster, Settings, StationId};
@@ -82,26 +83,34 @@ impl Plan {
             Slot { station, next_s: arrival_s + send_s, send_s }
         };
         let mut slots = vec![slot(None, 0.0, centre_mbit)];
-        let mut served = BTreeSet::new();
+        // Each region's slots, soonest first. The bits of positive floats sort as they do.
+        let mut queues: BTreeMap<u32, BinaryHeap<Reverse<(u32, usize)>>> = BTreeMap::new();
         for (place, &id) in self.relays.iter().chain(leaves).enumerate() {
             let (is_relay, region) = (place < self.relays.len(), roster.region(id));
             let member = is_relay && council.contains(&id);
             // One link from the leader into each region is enough.
-            let may_head = slots.len() == 1 || member || is_relay && !served.contains(&region);
-            let arrival_s = |slot: &Slot| match slot.station {
-                None if may_head => slot.next_s + FAR_S,
-                None => f32::INFINITY,
-                Some(_) if member => f32::INFINITY,
-                Some(parent) if roster.region(parent) == region => slot.next_s + NEAR_S,
-                Some(_) => slot.next_s + FAR_S,
-            };
-            let times = slots.iter().map(arrival_s).enumerate();
-            let (best, at_s) = times.min_by(|a, b| a.1.total_cmp(&b.1)).expect("the leader's slot");
+            let may_head = slots.len() == 1 || member || is_relay && !queues.contains_key(&region);
+            let by_relay = queues.iter().filter(|_| !member).filter_map(|(there, queue)| {
+                let Reverse((_, best)) = *queue.peek()?;
+                Some((best, slots[best].next_s + if *there == region { NEAR_S } else { FAR_S }))
+            });
+            let by_leader = may_head.then(|| (0, slots[0].next_s + FAR_S));
+            let soonest = by_leader.into_iter().chain(by_relay).min_by(|a, b| a.1.total_cmp(&b.1));
+            let (best, at_s) = soonest.expect("the leader's slot, or a relay's");
             self.parents[id.index()] = slots[best].station;
             slots[best].next_s += slots[best].send_s;
+            if let Some(queue) = slots[best].station.and_then(|p| queues.get_mut(&roster.region(p)))
+            {
+                queue.pop();
+                queue.push(Reverse((slots[best].next_s.to_bits(), best)));
+            }
             if is_relay {
-                served.insert(region);
-                slots.push(slot(Some(id), at_s, roster.link_mbit(id)));
+                let new = slot(Some(id), at_s, roster.link_mbit(id));
+                queues
+                    .entry(region)
+                    .or_default()
+                    .push(Reverse((new.next_s.to_bits(), slots.len())));
+                slots.push(new);
             }
         }
     }

@@ -36,41 +36,51 @@ fn chain(stations: u32, parameters: usize, relaying: Relaying) -> (World, Vec<St
     (world, line)
 }
 
+/// When each station heard of an update in a parcel, and when it applied the update's seal.
+#[derive(Default)]
+struct Arrivals {
+    heard: BTreeMap<StationId, Micros>,
+    applied: BTreeMap<StationId, Micros>,
+}
+
 #[test]
 fn an_update_is_heard_in_order_of_distance_and_before_its_seal() {
     let (mut world, line) = chain(9, 12, Relaying::Prompt);
-    let heard = Rc::new(RefCell::new(BTreeMap::<UpdateId, BTreeMap<StationId, Micros>>::new()));
-    let sink = heard.clone();
+    let arrivals = Rc::new(RefCell::new(BTreeMap::<UpdateId, Arrivals>::new()));
+    let sink = arrivals.clone();
     world.watch(move |now, station, what| {
-        if let Happening::Event(Event::Heard { manifest, .. }) = what {
-            for entry in manifest.iter() {
-                sink.borrow_mut().entry(entry.id).or_default().insert(station, now);
-            }
+        let (Happening::Event(Event::Heard { manifest, .. })
+        | Happening::Event(Event::Applied { manifest, .. })) = what
+        else {
+            return;
+        };
+        for entry in manifest.iter() {
+            let mut all = sink.borrow_mut();
+            let Arrivals { heard, applied } = all.entry(entry.id).or_default();
+            let is_seal = matches!(what, Happening::Event(Event::Applied { .. }));
+            assert!(if is_seal { applied } else { heard }.insert(station, now).is_none());
         }
     });
     world.run_until(40 * SECOND).unwrap();
 
-    let (record, heard) = (world.record(), heard.borrow());
-    let watched =
-        record.updates.values().filter(|one| (21 * SECOND..36 * SECOND).contains(&one.at));
-    let mut early = BTreeMap::<StationId, u32>::new();
+    let updates = world.record().updates.values();
+    let watched: Vec<_> = updates.filter(|one| (21..36).contains(&(one.at / SECOND))).collect();
+    assert_eq!(watched.len(), 15 * line.len());
     for accepted in watched {
         let id = accepted.update.id;
+        let Arrivals { heard, applied } = &arrivals.borrow()[&id];
+        assert_eq!(heard.len(), line.len() - 1, "{id} did not reach every other station unsealed");
+        assert!(
+            heard.iter().all(|(station, at)| *at < applied[station]),
+            "{id} came with its seal"
+        );
+
         let place = line.iter().position(|station| *station == id.origin).unwrap();
-        let sealed_at = record.sealed(accepted.fate.unwrap().0).unwrap().at;
-        let times = |side: &mut dyn Iterator<Item = &StationId>| -> Vec<Micros> {
-            side.map(|station| heard[&id].get(station).copied().unwrap_or(Micros::MAX)).collect()
-        };
-        let sides = [times(&mut line[..place].iter().rev()), times(&mut line[place + 1..].iter())];
-        for side in &sides {
-            assert!(side.is_sorted(), "{id} was heard out of order: {side:?}");
-            assert!(side.iter().all(|at| *at < Micros::MAX), "{id} was not heard by all: {side:?}");
-        }
-        *early.entry(id.origin).or_default() +=
-            u32::from(sides.concat().iter().all(|at| *at < sealed_at));
+        let times: Vec<_> = line.iter().map(|s| heard.get(s).unwrap_or(&accepted.at)).collect();
+        let outward =
+            times[..=place].is_sorted_by(|a, b| a > b) && times[place..].is_sorted_by(|a, b| a < b);
+        assert!(outward, "{id} was heard out of order: {times:?}");
     }
-    println!("heard everywhere before any station had the seal: {early:?}");
-    assert_eq!(early.len(), line.len());
 }
 
 #[test]

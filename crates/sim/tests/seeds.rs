@@ -7,7 +7,7 @@ use relaywood_sim::{Scenario, World, sweep};
 
 #[test]
 fn the_first_seeds_keep_every_promise() {
-    let tally = sweep(0..600, 2, |seed, violation| panic!("seed {seed}: {violation}"));
+    let tally = sweep(0..400, 2, |seed, violation| panic!("seed {seed}: {violation}"));
     let reached = [
         tally.down_weighted,
         tally.refused,

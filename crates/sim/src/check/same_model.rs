@@ -19,6 +19,8 @@ pub struct SameModel {
     replay: Vec<Vec<Params>>,
     /// The round that each station has said it is at.
     reached: Vec<Round>,
+    /// The round at which each station's whole model was last found right.
+    compared: Vec<Option<Round>>,
     /// The parcels that a liar has sent to each round.
     lies: BTreeMap<Round, Vec<Parcel>>,
 }
@@ -38,6 +40,7 @@ impl SameModel {
             stations: stations as u32,
             replay,
             reached: vec![Round(0); stations],
+            compared: vec![None; stations],
             lies: BTreeMap::new(),
         }
     }
@@ -106,7 +109,7 @@ impl Checker for SameModel {
     fn see(&mut self, record: &Record, station: StationId, what: &Happening) -> Checked {
         let reached = &mut self.reached[station.index()];
         match what {
-            Happening::Started => *reached = Round(0),
+            Happening::Started => (*reached, self.compared[station.index()]) = (Round(0), None),
             Happening::Event(Event::Restored { round, .. }) => {
                 require!(
                     *round <= record.round(),
@@ -136,6 +139,11 @@ impl Checker for SameModel {
     fn inspect(&mut self, record: &Record, station: StationId, node: &Node) -> Checked {
         let (round, said) = (node.chain().round(), self.reached[station.index()]);
         require!(round == said, "station {station} is at round {round}, and has told of {said}");
+        let whole = record.layout.fragment_ids().all(|fragment| node.params(fragment).is_some());
+        let compared = &mut self.compared[station.index()];
+        if std::mem::replace(compared, whole.then_some(round)) == Some(round) {
+            return Ok(());
+        }
         let fragments = u64::from(record.layout.fragments);
         for fragment in record.layout.fragment_ids() {
             let steps = (round.0 + fragments - 1 - u64::from(fragment.0)) / fragments;

@@ -24,7 +24,8 @@ pub struct Tensor {
 }
 
 impl Tensor {
-    fn new(name: &str, shape: &[usize]) -> Tensor {
+    /// A tensor with one name.
+    pub fn new(name: &str, shape: &[usize]) -> Tensor {
         Tensor { name: name.to_owned(), shape: shape.to_vec(), aliases: Vec::new() }
     }
 

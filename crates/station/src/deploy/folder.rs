@@ -2,6 +2,7 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use relaywood_proto::{File, Genesis, Round, StationId, saved_chain, saved_params};
 use serde::{Deserialize, Serialize};
@@ -9,7 +10,12 @@ use serde::{Deserialize, Serialize};
 use super::invitation::{self, Invitation};
 use super::{Architecture, Card, read_toml, write_toml};
 use crate::disk::{self, create_folder};
-use crate::{Config, Error, Identity, Result, prepare_state};
+use crate::{Config, Error, Identity, Result, Station, prepare_state};
+
+/// After the close, time for a station that was between parents to find one.
+const SHORTEST_FAREWELL: Duration = Duration::from_secs(3);
+/// Time for a child on a slow link to finish fetching a large model.
+const LONGEST_FAREWELL: Duration = Duration::from_secs(3600);
 
 /// `station.toml`: the settings that concern this station alone.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -142,6 +148,25 @@ impl Folder {
             vec![self.path.join("buffers.safetensors"), Invitation::weights_in(&self.path)];
         rest.retain(|path| path.exists());
         self.architecture().write(weights, &rest, to)
+    }
+
+    /// For a station whose run has closed, and whose model is whole: writes `model.safetensors`,
+    /// stays until its children have what they need, and stops.
+    pub fn conclude(
+        &self,
+        station: &Station,
+        is_interrupted: impl Fn() -> bool,
+    ) -> Result<PathBuf> {
+        let path = self.path.join("model.safetensors");
+        self.write_model(&station.sealed_model()?.ok_or(Error::NoModel)?.1, &path)?;
+        let began = Instant::now();
+        while !is_interrupted() && began.elapsed() < LONGEST_FAREWELL {
+            if began.elapsed() > SHORTEST_FAREWELL && station.status()?.node.children == 0 {
+                break;
+            }
+            std::thread::sleep(Duration::from_millis(50));
+        }
+        station.stop().map(|()| path)
     }
 
     /// Writes the model in the station's checkpoint. The station may be running.

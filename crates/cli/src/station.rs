@@ -1,0 +1,174 @@
+//! The commands given on a station's own machine.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail};
+use relaywood_station::deploy::{Card, Folder, Local};
+use relaywood_station::{Station, Status};
+use signal_hook::consts::{SIGINT, SIGTERM};
+
+use crate::builtin::{Builtin, Training};
+
+const LOOK_EVERY: Duration = Duration::from_millis(50);
+const PROGRESS_EVERY: Duration = Duration::from_secs(10);
+/// Stations start in any order, so a failure to join is news only after this long.
+const COMPLAIN_AFTER: Duration = Duration::from_secs(3);
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Make a station's folder and key, and a card to send to the operator
+    Enrol(Enrol),
+    /// Run a station until its run closes. The same command resumes it
+    Run(Run),
+    /// Write a station's copy of the model as safetensors
+    Export {
+        /// The station's folder
+        folder: PathBuf,
+        /// The file to write
+        to: PathBuf,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Enrol {
+    /// The station's folder
+    folder: PathBuf,
+    /// A name for people, unique in the run
+    #[arg(long)]
+    name: String,
+    /// Stations with the same number are near each other, and may fail together
+    #[arg(long, default_value_t = 0)]
+    region: u32,
+    /// Where the others can reach it. Without this it only dials out, as from behind NAT
+    #[arg(long, value_name = "HOST:PORT")]
+    address: Option<String>,
+    /// Where it listens [default: the address's port, on every interface]
+    #[arg(long, value_name = "HOST:PORT", requires = "address")]
+    listen: Option<String>,
+    /// The speed of its link, in the slower direction
+    #[arg(long, default_value_t = 100.0)]
+    link_mbit: f32,
+}
+
+#[derive(clap::Args)]
+pub struct Run {
+    /// The station's folder
+    folder: PathBuf,
+    /// The operator's invitation. It is needed only the first time
+    #[arg(long, value_name = "FOLDER")]
+    invitation: Option<PathBuf>,
+    #[command(flatten)]
+    training: Training,
+}
+
+impl Command {
+    pub fn run(self) -> Result<ExitCode> {
+        match self {
+            Command::Enrol(Enrol { folder, name, region, address, listen, link_mbit }) => {
+                let card = Card { name, key: [0; 32], region, address, link_mbit };
+                let card = Folder::enrol(&folder, card, &Local { listen })?;
+                println!("Send {} to the operator. It holds nothing secret.", card.display());
+            }
+            Command::Run(run) => run.run()?,
+            Command::Export { folder, to } => {
+                let exported = Folder::open(&folder)?.export(&to)?;
+                let what =
+                    if exported.is_final { "the final model" } else { "the latest checkpoint" };
+                println!("Wrote {what}, of round {}, to {}", exported.round, to.display());
+            }
+        }
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+impl Run {
+    fn run(self) -> Result<()> {
+        let folder = match &self.invitation {
+            Some(invitation) => Folder::join(&self.folder, invitation)?,
+            None => Folder::open(&self.folder)?,
+        };
+        let mut builtin = Builtin::load(&self.training, &folder.architecture())?;
+        let interrupted = Arc::new(AtomicBool::new(false));
+        for signal in [SIGINT, SIGTERM] {
+            // A second signal does not wait for the checkpoint. Nothing accepted depends on it.
+            signal_hook::flag::register_conditional_shutdown(signal, 1, interrupted.clone())?;
+            signal_hook::flag::register(signal, interrupted.clone())?;
+        }
+        let is_interrupted = || interrupted.load(Ordering::Relaxed);
+        let station = Station::start(folder.config()?)?;
+        println!("Station {} of run '{}' has started.", station.id(), folder.genesis().name);
+
+        let (mut trainer, mut progress) = (station.trainer(), Progress::new());
+        while !is_interrupted() {
+            let status = station.status()?;
+            progress.show(&status);
+            if station.inspect(|node| node.chain().roster().get(station.id()).is_none())? {
+                bail!("the operator has removed this station from the roster");
+            }
+            if status.node.closed && status.node.whole {
+                return conclude(&folder, &station, &status, is_interrupted);
+            }
+            let until = Instant::now() + LOOK_EVERY;
+            if let Some(builtin) = builtin.as_mut().filter(|_| !status.node.over) {
+                builtin.train(&mut trainer, until)?;
+            }
+            std::thread::sleep(until.saturating_duration_since(Instant::now()));
+        }
+        station.stop()?;
+        println!("Stopped. The same command resumes.");
+        Ok(())
+    }
+}
+
+fn conclude(
+    folder: &Folder,
+    station: &Station,
+    status: &Status,
+    is_interrupted: impl Fn() -> bool,
+) -> Result<()> {
+    let model = folder.conclude(station, is_interrupted)?;
+    if let waiting @ 1.. = status.node.waiting {
+        println!("The run closed before {waiting} of this station's updates could be sealed.");
+    }
+    println!("The run has closed. Its final model is in {}", model.display());
+    Ok(())
+}
+
+/// Tells whoever is watching how the station does, and why it cannot join.
+struct Progress {
+    shown_at: Instant,
+    failing_since: Option<Instant>,
+}
+
+impl Progress {
+    fn new() -> Progress {
+        Progress { shown_at: Instant::now(), failing_since: None }
+    }
+
+    fn show(&mut self, status: &Status) {
+        let now = Instant::now();
+        if let Some(failure) = &status.join_failure {
+            if now >= *self.failing_since.get_or_insert(now) + COMPLAIN_AFTER {
+                eprintln!("Not joined, and still trying: {failure}");
+                self.failing_since = Some(now + PROGRESS_EVERY);
+            }
+            return;
+        }
+        self.failing_since = None;
+        if now >= self.shown_at + PROGRESS_EVERY {
+            self.shown_at = now;
+            let Status { node, steps, accepted, .. } = status;
+            let doing = match () {
+                () if !node.rooted => "looking for the council's leader",
+                () if !node.whole => "fetching the model",
+                () if node.over => "waiting for the run to close",
+                () => "in step",
+            };
+            println!("Round {}: {doing}; {steps} steps, {accepted} updates accepted", node.round);
+        }
+    }
+}

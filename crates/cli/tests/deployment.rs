@@ -1,0 +1,223 @@
+//! A run as its operator and its stations see it: real processes, and only the public commands.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::net::TcpListener;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command};
+use std::time::{Duration, Instant};
+
+use relaywood_proto::UpdateId;
+use relaywood_station::record::{Fact, Reader};
+use relaywood_task::{Dataset, Mlp};
+use safetensors::{Dtype, tensor::TensorView};
+
+/// A folder with an operator, `op`, and stations, each in a folder of its name.
+struct Site {
+    folder: tempfile::TempDir,
+    running: BTreeMap<&'static str, Child>,
+}
+
+impl Site {
+    /// Enrols `relays` with addresses and `leaves` without, and founds a run of them.
+    fn found(relays: &[&str], leaves: &[&str], duration: &str) -> Site {
+        let site = Site { folder: tempfile::tempdir().unwrap(), running: BTreeMap::new() };
+        write_quadrants(4, &site.path("data"));
+        relays.iter().for_each(|name| site.enrol(name, true));
+        leaves.iter().for_each(|name| site.enrol(name, false));
+        let cards: Vec<_> = relays.iter().chain(leaves).map(|s| format!("{s}/card.toml")).collect();
+        site.ok(&format!("found op {} --mlp 4,16,4 --duration {duration}", cards.join(" ")));
+        site
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.folder.path().join(name)
+    }
+
+    fn command(&self, line: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_relaywood"));
+        command.current_dir(self.folder.path()).args(line.split_whitespace());
+        command
+    }
+
+    fn output(&self, line: &str, succeeds: bool) -> String {
+        let output = self.command(line).output().unwrap();
+        let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+        assert_eq!(output.status.success(), succeeds, "relaywood {line}: {text}");
+        text
+    }
+
+    fn ok(&self, line: &str) -> String {
+        self.output(line, true)
+    }
+
+    fn fails(&self, line: &str, reason: &str) {
+        let text = self.output(line, false);
+        assert!(text.contains(reason), "relaywood {line}: {text}");
+    }
+
+    fn enrol(&self, name: &str, has_address: bool) {
+        let port = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+        let address = if has_address { format!("--address {port}") } else { String::new() };
+        self.ok(&format!("enrol {name} --name {name} --region {} {address}", name.as_bytes()[0]));
+    }
+
+    fn start(&mut self, name: &'static str) {
+        let line = format!("run {name} --invitation op/invitation --data data --steps-per-s 40");
+        let log = fs::File::create(self.path(&format!("{name}.log"))).unwrap();
+        let child = self.command(&line).stdout(log.try_clone().unwrap()).stderr(log).spawn();
+        self.running.insert(name, child.unwrap());
+    }
+
+    fn kill(&mut self, name: &str) {
+        let mut child = self.running.remove(name).unwrap();
+        child.kill().unwrap();
+        child.wait().unwrap();
+    }
+
+    fn log(&self, name: &str) -> String {
+        fs::read_to_string(self.path(&format!("{name}.log"))).unwrap()
+    }
+
+    fn facts(&self, name: &str) -> impl Iterator<Item = Fact> + use<> {
+        let reader = Reader::open(&self.path(name).join("record")).ok();
+        reader.into_iter().flatten().map(|line| line.unwrap().fact)
+    }
+
+    /// Waits until each of these stations has had ten more of its updates sealed.
+    fn see_training(&self, names: &[&str]) {
+        let settled = |name| {
+            self.facts(name).filter(|f| matches!(f, Fact::Settled { outcome: Some(_), .. })).count()
+        };
+        let goals: Vec<_> = names.iter().map(|name| (*name, settled(name) + 10)).collect();
+        for (name, goal) in goals {
+            self.wait_for(&format!("{name}'s updates"), || settled(name) >= goal);
+        }
+    }
+
+    fn wait_for(&self, what: &str, mut holds: impl FnMut() -> bool) {
+        let deadline = Instant::now() + Duration::from_secs(90);
+        while !holds() {
+            let logs = || self.running.keys().map(|name| self.log(name)).collect::<Vec<_>>();
+            assert!(Instant::now() < deadline, "gave up waiting for {what}: {:#?}", logs());
+            std::thread::sleep(Duration::from_millis(50));
+        }
+    }
+
+    /// The stations whose line in `relaywood roster` has this in it.
+    fn roster(&self, marked: &str) -> Vec<&'static str> {
+        let roster = self.ok("roster op");
+        let lines = roster.lines().filter(|line| line.contains(marked));
+        let names: Vec<_> = lines.filter_map(|line| line.split_whitespace().nth(1)).collect();
+        self.running.keys().copied().filter(|name| names.contains(name)).collect()
+    }
+
+    /// Waits for every station to end by itself. They must have the same good model, and every update
+    /// that any of them accepted must have had its verdict.
+    fn check_ending(&mut self) {
+        let mut models = BTreeSet::new();
+        for name in self.running.keys().copied().collect::<Vec<_>>() {
+            self.wait_for("the run to close", || self.log(name).contains("The run has closed"));
+            assert!(self.running.remove(name).unwrap().wait().unwrap().success());
+            let (mut accepted, mut settled) = (BTreeSet::<UpdateId>::new(), BTreeSet::new());
+            for fact in self.facts(name) {
+                match fact {
+                    Fact::Accepted(update) => drop(accepted.insert(update.id)),
+                    Fact::Settled { id, .. } => drop(settled.insert(id)),
+                    _ => {}
+                }
+            }
+            assert!(!accepted.is_empty() && accepted.is_subset(&settled), "{name} lost updates");
+            assert!(self.ok(&format!("export {name} exported")).contains("the final model"));
+            models.insert(fs::read(self.path("exported")).unwrap());
+            models.insert(fs::read(self.path(name).join("model.safetensors")).unwrap());
+        }
+        assert_eq!(models.len(), 1);
+        let (mlp, data) = (Mlp::new(4, &[16], 4), Dataset::load(&self.path("data")).unwrap());
+        let accuracy = mlp.accuracy(&mlp.import(&self.path("exported")).unwrap(), &data);
+        assert!(accuracy > 90.0, "{accuracy}");
+    }
+}
+
+impl Drop for Site {
+    fn drop(&mut self) {
+        self.running.keys().copied().collect::<Vec<_>>().iter().for_each(|name| self.kill(name));
+    }
+}
+
+/// Writes points whose class is the quadrant of their first two features.
+fn write_quadrants(features: usize, path: &Path) {
+    let x: Vec<f32> = (0..400 * features).map(|i| (i as f32 * 12.9898).powi(2).sin()).collect();
+    let class = |row: &[f32]| i64::from(row[0] > 0.0) * 2 + i64::from(row[1] > 0.0);
+    let y: Vec<u8> = x.chunks(features).map(class).flat_map(i64::to_le_bytes).collect();
+    let x: Vec<u8> = x.into_iter().flat_map(f32::to_le_bytes).collect();
+    let x = TensorView::new(Dtype::F32, vec![400, features], &x).unwrap();
+    let y = TensorView::new(Dtype::I64, vec![400], &y).unwrap();
+    safetensors::serialize_to_file([("x", x), ("y", y)], None, path).unwrap();
+}
+
+#[test]
+fn the_roster_changes_while_training_goes_on() {
+    let mut site = Site::found(&["ash", "beech", "cedar", "damson"], &["nat"], "1h");
+    for name in ["ash", "beech", "cedar", "damson", "nat"] {
+        site.start(name);
+    }
+    site.see_training(&["ash", "nat"]);
+    site.kill("nat");
+
+    site.enrol("late", true);
+    site.fails("run late --invitation op/invitation", "not on the roster");
+    site.ok("add op --partly-trusted late/card.toml");
+    site.start("late");
+    site.see_training(&["late"]);
+    site.ok("trust op late full");
+
+    let leader = site.roster("leading")[0];
+    site.ok(&format!("remove op {leader}"));
+    site.wait_for("the removed station to be told", || site.log(leader).contains("removed"));
+    site.kill(leader);
+    let member = site.roster("on the council")[0];
+    site.ok(&format!("trust op {member} partial"));
+    assert_eq!(site.roster("partial"), [member]);
+
+    // This station has missed every order.
+    site.start("nat");
+    site.see_training(&["nat", "late", member]);
+    site.fails("recover op", "needs no help");
+    site.ok("finish op");
+    site.check_ending();
+}
+
+#[test]
+fn a_new_council_carries_on_and_an_old_member_that_returns_follows_it() {
+    let relays = ["ash", "beech", "cedar", "damson", "elm"];
+    let mut site = Site::found(&relays, &["nat"], "1h");
+    relays.into_iter().chain(["nat"]).for_each(|name| site.start(name));
+    site.see_training(&["nat"]);
+    let lost = [site.roster("leading")[0], site.roster("on the council")[0]];
+    lost.iter().for_each(|name| site.kill(name));
+
+    assert!(site.ok("recover op").contains("Epoch 1"));
+    site.see_training(&site.running.keys().copied().collect::<Vec<_>>());
+    site.wait_for("a full council", || site.roster("on the council").len() == 2);
+    lost.iter().for_each(|name| site.start(name));
+    site.see_training(&lost);
+    site.ok("finish op");
+    site.check_ending();
+}
+
+#[test]
+fn a_run_closes_by_itself_and_says_what_is_wrong_on_the_way() {
+    let mut site = Site::found(&["ash"], &["nat"], "5s");
+    write_quadrants(5, &site.path("wide"));
+    let difference = "layers.0.weight is [16, 4] in the run, but [16, 5] here";
+    site.fails("run nat --invitation op/invitation --data wide", difference);
+    site.ok("found other ash/card.toml nat/card.toml --mlp 4,16,4 --duration 5s --rate 0.5");
+    site.fails("run nat --invitation other/invitation", "sync_rate is 0.5 in the run");
+
+    site.start("nat");
+    site.wait_for("a reason", || site.log("nat").contains("cannot reach ash"));
+    site.start("ash");
+    site.check_ending();
+    assert!(site.ok("run nat").contains("The run has closed"));
+}

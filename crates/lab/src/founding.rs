@@ -127,6 +127,7 @@ fn settings(
     settings.refuse_after = limits.refuse_after;
     settings.round_ms = protocol.round_ms;
     settings.council_size = protocol.council_size;
+    settings.lockstep = protocol.lockstep;
     settings.relaying = protocol.relaying;
     settings.min_diameter = scenario.tree.min_diameter;
     settings

@@ -121,7 +121,8 @@ impl Survey {
         self.loss.quantile(0.5)
     }
 
-    pub(crate) fn norm(&self, quantile: f32) -> f32 {
+    /// The norm that the share `quantile` of the stations stay under. Zero until one has reported.
+    pub fn norm(&self, quantile: f32) -> f32 {
         self.norm.quantile(quantile)
     }
 }

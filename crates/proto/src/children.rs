@@ -35,6 +35,8 @@ pub(crate) struct Guest {
 pub(crate) struct Child {
     pub edge: EdgeId,
     pub report: Report,
+    /// In a synchronous run, the last round that its branch is done with.
+    pub delivered: Round,
     /// The next seal to send.
     next: Round,
     /// A parcel that we did not hold is in the child's tally and not in ours, so up to its round
@@ -77,6 +79,7 @@ impl Child {
         Child {
             edge,
             report: Report::default(),
+            delivered: Round(0),
             next: round + 1,
             untallied_through: Round(0),
             behind: BTreeMap::new(),

@@ -19,6 +19,14 @@ pub enum Relaying {
     Once,
 }
 
+/// The plan of a synchronous run. It exists to be raced against.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Lockstep {
+    /// The steps that the rate's schedule spans.
+    pub steps: u32,
+}
+
 /// The run's settings. Whatever is `None` the cluster chooses for itself.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Settings {
@@ -46,6 +54,8 @@ pub struct Settings {
     pub min_diameter: u32,
     /// When unsealed sums are passed on.
     pub relaying: Relaying,
+    /// If set, every step waits for every live station.
+    pub lockstep: Option<Lockstep>,
     /// The key that may give [orders](crate::Order).
     pub operator: Option<PublicKey>,
 }
@@ -75,6 +85,7 @@ impl Settings {
             council_size: None,
             min_diameter: 0,
             relaying: Relaying::default(),
+            lockstep: None,
             operator: None,
         }
     }

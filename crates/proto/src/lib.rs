@@ -46,7 +46,7 @@ mod view;
 pub use chain::{Books, Chain, Mark, Sponsor};
 pub use checkpoint::{saved_chain, saved_params};
 pub use council::CouncilMessage;
-pub use genesis::{Genesis, Relaying, Settings};
+pub use genesis::{Genesis, Lockstep, Relaying, Settings};
 pub use ids::{
     Digest, FragmentId, Incarnation, MS, Micros, PublicKey, Round, SECOND, Signature, StationId,
     UpdateId,

@@ -85,6 +85,13 @@ pub enum Message {
         /// Its weights and momentum, as little-endian floats.
         tensors: Vec<Bytes>,
     },
+    /// From a child in a synchronous run: its branch has nothing more for this round.
+    Delivered {
+        /// The edge.
+        edge: EdgeId,
+        /// The round.
+        round: Round,
+    },
     /// Between members of the council.
     Council(CouncilMessage),
     /// The sender's epoch. Once a run has had more than one, every connection starts with this.

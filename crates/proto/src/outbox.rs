@@ -107,6 +107,11 @@ impl Outbox {
             && self.next_id.sequence < u32::MAX
     }
 
+    /// Whether every update that has been cut has been accepted.
+    pub fn is_durable(&self) -> bool {
+        !self.waiting.iter().any(|(_, state)| matches!(state, State::Unsynced(_)))
+    }
+
     /// Logs a new update.
     pub fn log(
         &mut self,

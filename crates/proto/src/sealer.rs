@@ -157,7 +157,11 @@ impl Sealer {
             self.cap_fell_at = self.tip.horizon();
         }
         let has_terms = new_terms.or(self.tip.latest_terms()).is_some();
-        let window = if has_terms { self.window(desk.report) } else { 0 };
+        let window = match desk.settings.lockstep {
+            _ if !has_terms => 0,
+            Some(_) if !self.is_overtime(now, desk.settings) => u64::from(conditions.fragments),
+            _ => self.window(desk.report),
+        };
         let mut seal = Seal {
             round,
             previous: self.tip.head_digest(),
@@ -205,7 +209,7 @@ impl Sealer {
     }
 
     fn conditions<'a>(&self, now: Micros, desk: &Desk<'a>, id: FragmentId) -> Conditions<'a> {
-        Conditions {
+        let timed = Conditions {
             survey: &desk.report.survey,
             stations: self.tip.roster().size(),
             fragments: self.tip.layout().fragments,
@@ -215,7 +219,15 @@ impl Sealer {
             planned_s: self.tip.planned_s(desk.settings),
             sync_rate: desk.settings.sync_rate,
             link_bound: self.link_bound,
-        }
+        };
+        // A synchronous run tells the time in steps, of which the first sweep is not one.
+        let steps = (self.tip.round().0 / u64::from(timed.fragments)).saturating_sub(1) as f32;
+        desk.settings.lockstep.map_or(timed, |plan| Conditions {
+            sweep_s: 1.0,
+            elapsed_s: steps,
+            planned_s: plan.steps as f32,
+            ..timed
+        })
     }
 
     /// Enough open rounds for the most distant station to reach one.

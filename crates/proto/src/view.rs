@@ -24,6 +24,11 @@ pub struct View {
 }
 
 impl View {
+    /// The view of a synchronous step: nothing happens to the model until it lands.
+    pub(crate) fn without_lag(self) -> View {
+        View { heard: Vec::new(), lead_sweeps: 1.0, sweep_s: f32::INFINITY, ..self }
+    }
+
     /// Writes the weights at which a trainer whose steps take `step_s` should take its next gradient.
     pub fn look_ahead(&self, learner: &mut Learner, step_s: f32, weights_out: &mut [f32]) {
         // Each round's sum is held to half the bound, so no parcel can change it by more than the whole.

@@ -96,6 +96,7 @@ impl Driver {
                 received = self.reports.recv() => report = Some(received.ok_or(Error::Stopped)?),
                 _ = self.inputs.recv_many(&mut batch, MAX_INPUTS) => {}
                 () = &mut timer => {}
+                () = shared.stirred.notified() => {}
             }
             let due = self.turn(report, &mut batch);
             let due = Instant::from_std(shared.started + Duration::from_micros(due as u64));

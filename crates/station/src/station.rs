@@ -138,6 +138,8 @@ pub(crate) struct Shared {
     pub traffic: Arc<Traffic>,
     pub started: Instant,
     pub stop: Notify,
+    /// The node has had an input from another thread.
+    pub stirred: Notify,
     stopped: AtomicBool,
 }
 
@@ -175,6 +177,7 @@ impl Station {
             traffic: Arc::default(),
             started: Instant::now(),
             stop: Notify::new(),
+            stirred: Notify::new(),
             stopped: AtomicBool::new(false),
         });
 
@@ -211,6 +214,15 @@ impl Station {
     pub fn glance<T>(&self, look: impl FnOnce(&Node) -> T) -> Result<Option<T>> {
         self.shared.check_running()?;
         Ok(self.shared.node.try_lock().map(|node| look(&node)))
+    }
+
+    /// In a synchronous run, says that the step for which [`Node::wants_step`] asked is submitted.
+    pub fn finish_step(&self) {
+        let (mut node, now) = (self.shared.node.lock(), self.shared.now());
+        let sample = self.shared.counts.lock().sample.take();
+        sample.into_iter().for_each(|sample| node.handle_sample(now, sample));
+        node.handle_step(now);
+        self.shared.stirred.notify_one();
     }
 
     /// How the station is doing.

@@ -13,7 +13,9 @@ pub fn check(evidence: &Evidence) -> (f64, Check) {
     let watch = &evidence.seen.watch;
     let usual = watch.calm.rate().unwrap_or(1.0);
     let rate = watch.bystanders.rate().unwrap_or(usual);
-    if watch.bystanders.allowed < MIN_STEPS {
+    if evidence.scenario.protocol.lockstep.is_some() {
+        return (rate, check.unchecked("synchronous training makes no such promise"));
+    } else if watch.bystanders.allowed < MIN_STEPS {
         return (rate, check.unchecked("too few steps fell within faults"));
     }
     if rate < KEPT_PACE * usual.min(1.0) {

@@ -127,6 +127,9 @@ fn micros(span_s: f64) -> u64 {
 pub fn check(evidence: &Evidence, outages: &Outages) -> (Bound, Check) {
     let mut check = Check::new("delivery", "updates reach every live station within the bound");
     let (bound, arrivals) = (Bound::new(evidence), arrivals(evidence));
+    if evidence.scenario.protocol.lockstep.is_some() {
+        return (bound, check.unchecked("synchronous training makes no such promise"));
+    }
     let excuses = bound.excuses(evidence, outages);
     let repairs = evidence.seen.episodes.iter().filter(|episode| !episode.cut_off.is_empty());
     let mut repairs_us: Vec<u64> = repairs.flat_map(|e| [e.start_us, e.end_us]).collect();

@@ -111,7 +111,7 @@ impl Report {
         Ok(Report {
             name: scenario.name.clone(),
             passed: audit.passed(),
-            warnings: warnings(&seen, &records),
+            warnings: warnings(scenario, &seen, &records),
             stations: records.stations.iter().filter(|record| !record.progress.is_empty()).count(),
             live_stations: seen.live.iter().filter(|live| **live).count(),
             diameter: Spread::from_iter(seen.watch.diameters.iter().copied()).p50 as u32,
@@ -183,12 +183,12 @@ fn total<'a, Key: Ord + Clone + 'a>(
     total
 }
 
-fn warnings(seen: &Observed, records: &Records) -> Vec<String> {
+fn warnings(scenario: &Scenario, seen: &Observed, records: &Records) -> Vec<String> {
     let mut warnings = seen.warnings.clone();
     let pace = seen.watch.overall();
     // A station's first step starts late, and its last is cut short.
     let unfinished = 1.5 * seen.live.len() as f64;
-    if pace.taken < BUSY_PACE * pace.allowed - unfinished {
+    if scenario.protocol.lockstep.is_none() && pace.taken < BUSY_PACE * pace.allowed - unfinished {
         warnings.push(format!(
             "the stations kept only {:.0}% of their pace, so this machine was too busy and the \
              timings are its own; use fewer stations or a lower `speedup`",

@@ -88,6 +88,7 @@ impl Scenario {
             ("limits.refuse_after", limits.refuse_after, 1 << 30),
             ("protocol.round_ms", protocol.round_ms, 600_000),
             ("protocol.fragments", protocol.fragments, 4096),
+            ("protocol.lockstep.steps", protocol.lockstep.map(|plan| plan.steps), 1 << 24),
             ("protocol.council_size", protocol.council_size, 7),
         ];
         for (key, value, most) in counts {

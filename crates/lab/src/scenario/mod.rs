@@ -8,7 +8,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail};
-use relaywood_proto::Relaying;
+use relaywood_proto::{Lockstep, Relaying};
 use serde::{Deserialize, Serialize};
 
 pub use draw::{Draw, Purpose};
@@ -137,6 +137,8 @@ pub struct Protocol {
     pub fragments: Option<u32>,
     /// The size of the council.
     pub council_size: Option<u32>,
+    /// If set, the cluster trains synchronously.
+    pub lockstep: Option<Lockstep>,
 }
 
 /// The `[baseline]` table.

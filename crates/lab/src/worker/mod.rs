@@ -6,6 +6,7 @@ use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::{SyncSender, sync_channel};
 use std::thread;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -16,7 +17,7 @@ use rustix::process::{Signal, set_parent_process_death_signal};
 use crate::control::{Briefing, Order, Reply, Standing, receive, send};
 use crate::network::Network;
 use crate::panel::{Panel, Row};
-use pace::PacedTrainer;
+use pace::{PacedTrainer, Turns};
 
 /// Runs station number `me` of the lab that started this process, until the lab stops it.
 pub fn run_station(me: usize) -> Result<()> {
@@ -27,10 +28,13 @@ pub fn run_station(me: usize) -> Result<()> {
     ensure!(std::os::unix::process::parent_id() == briefing.lab_pid, "the lab has gone");
 
     let panel = Arc::new(Panel::open(&briefing.folder.panel(), briefing.steps_per_s.len())?);
-    let station = Station::start(configure(&briefing, me, &panel)?)?;
+    let (sealed, seals) = sync_channel(1);
+    let station = Arc::new(Station::start(configure(&briefing, me, &panel, sealed)?)?);
+    let lockstep = briefing.genesis.settings.lockstep;
+    let turns = lockstep.map(|_| Turns { station: station.clone(), seals });
     let training = Arc::new(AtomicBool::new(false));
-    let trainer =
-        PacedTrainer::new(&briefing, me, station.trainer(), panel)?.spawn(training.clone())?;
+    let trainer = PacedTrainer::new(&briefing, me, station.trainer(), turns, panel)?
+        .spawn(training.clone())?;
     loop {
         ensure!(!trainer.is_finished(), "the trainer has stopped");
         match receive(&lab)? {
@@ -56,7 +60,12 @@ pub fn run_station(me: usize) -> Result<()> {
     }
 }
 
-fn configure(briefing: &Briefing, me: usize, panel: &Arc<Panel>) -> Result<Config> {
+fn configure(
+    briefing: &Briefing,
+    me: usize,
+    panel: &Arc<Panel>,
+    sealed: SyncSender<()>,
+) -> Result<Config> {
     let Briefing { folder, addresses, rtt_ms, .. } = briefing;
     let identity = Identity::load(&folder.key(me))?;
     let mut config =
@@ -67,7 +76,12 @@ fn configure(briefing: &Briefing, me: usize, panel: &Arc<Panel>) -> Result<Confi
     config.record_vectors = briefing.with_vectors;
     config.record_heard = briefing.with_heard;
     let panel = panel.clone();
-    config.observer = Some(Box::new(move |event| show(event, &panel.rows()[me])));
+    config.observer = Some(Box::new(move |event| {
+        show(event, &panel.rows()[me]);
+        if let Event::Applied { .. } = event {
+            let _ = sealed.try_send(());
+        }
+    }));
     Ok(config)
 }
 

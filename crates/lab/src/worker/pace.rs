@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::Receiver;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use relaywood_station::Error;
+use relaywood_proto::Node;
+use relaywood_station::{Error, Station};
 use relaywood_task::{Dataset, shard_path};
 
 use crate::control::Briefing;
@@ -16,7 +18,26 @@ use crate::panel::Panel;
 const MAX_OVERSLEEP: Duration = Duration::from_millis(10);
 const NO_MODEL_POLL: Duration = Duration::from_millis(20);
 
+/// Tells the trainer of a synchronous run when it may step.
+pub struct Turns {
+    pub station: Arc<Station>,
+    /// Signals each seal.
+    pub seals: Receiver<()>,
+}
+
+impl Turns {
+    /// Whether it is time for a step. If not, it first waits a while for that to change.
+    fn is_due(&self) -> Result<bool, Error> {
+        let due = self.station.inspect(Node::wants_step)?;
+        if !due {
+            let _ = self.seals.recv_timeout(Duration::from_secs(1));
+        }
+        Ok(due)
+    }
+}
+
 pub struct PacedTrainer {
+    turns: Option<Turns>,
     station: relaywood_station::Trainer,
     mlp: relaywood_task::Trainer,
     shard: Dataset,
@@ -38,6 +59,7 @@ impl PacedTrainer {
         briefing: &Briefing,
         me: usize,
         mut station: relaywood_station::Trainer,
+        turns: Option<Turns>,
         panel: Arc<Panel>,
     ) -> Result<PacedTrainer> {
         let mlp = briefing.shape.mlp();
@@ -46,6 +68,7 @@ impl PacedTrainer {
         let shard = Dataset::load(&shard_path(&briefing.data, me))?;
         station.set_rows(shard.rows());
         Ok(PacedTrainer {
+            turns,
             station,
             mlp: relaywood_task::Trainer::new(&mlp, briefing.batch, seed),
             shard,
@@ -70,9 +93,16 @@ impl PacedTrainer {
     }
 
     fn train(&mut self, training: &AtomicBool) -> Result<(), Error> {
-        let mut due = Instant::now() + self.step.mul_f64(rand::random());
+        let phase = if self.turns.is_some() { 0.0 } else { rand::random() };
+        let mut due = Instant::now() + self.step.mul_f64(phase);
         thread::sleep(due.saturating_duration_since(Instant::now()));
         while training.load(Ordering::Relaxed) {
+            if let Some(turns) = &self.turns {
+                if !turns.is_due()? {
+                    continue;
+                }
+                due = Instant::now();
+            }
             let start = Instant::now();
             if !self.station.read(&mut self.weights)? {
                 thread::sleep(NO_MODEL_POLL);
@@ -88,6 +118,7 @@ impl PacedTrainer {
                     Ok(()) | Err(Error::NotFinite) => self.panel.rows()[self.me].steps.add(1),
                     Err(error) => return Err(error),
                 }
+                self.turns.iter().for_each(|turns| turns.station.finish_step());
             }
         }
         Ok(())

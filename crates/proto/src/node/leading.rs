@@ -160,7 +160,13 @@ impl Node {
 
     pub(super) fn advance_sealing(&mut self) {
         let Some(schedule) = self.sealer().map(Sealer::schedule) else { return };
-        if !self.effects.is_due(self.now, schedule.at) {
+        let due = if self.is_in_lockstep() {
+            let report = self.report();
+            self.step_is_due(schedule.round, &report) && self.may_seal(&report)
+        } else {
+            self.effects.is_due(self.now, schedule.at)
+        };
+        if !due {
             return;
         }
         self.stirred = true;

@@ -3,6 +3,7 @@
 mod epochs;
 mod following;
 mod leading;
+mod lockstep;
 mod offering;
 mod orders;
 mod relaying;
@@ -18,6 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use self::epochs::Epochs;
 use self::leading::Leadership;
+use self::lockstep::Barrier;
 use self::offering::{Cadence, Fence};
 use crate::checkpoint::{self, Checkpoints};
 use crate::children::{Children, Guest};
@@ -133,6 +135,7 @@ pub struct Node {
     usual_entries: usize,
     /// When each round closes here, according to the parent.
     schedule: Option<Schedule>,
+    barrier: Barrier,
 
     plan: Plan,
     links: Links,
@@ -200,6 +203,7 @@ impl Node {
             relay: Relay::default(),
             usual_entries: 0,
             schedule: None,
+            barrier: Barrier::default(),
             links: Links::default(),
             uplink: Uplink::new(me, plan.choices(chain.roster(), me)),
             children: Children::default(),
@@ -289,6 +293,10 @@ impl Node {
             (Link::In(peer), Message::Parcel(parcel)) => self.on_inward_parcel(peer, parcel),
             (Link::In(peer), Message::Want { edge, fragment, have }) => {
                 self.on_want(peer, edge, fragment, have)
+            }
+            (Link::In(peer), Message::Delivered { edge, round }) => {
+                self.on_delivered(peer, edge, round);
+                Ok(())
             }
             (Link::Out(peer), Message::Pulse(pulse)) => self.on_pulse(peer, pulse),
             (Link::Out(peer), Message::Parcel(parcel)) => self.on_outward_parcel(peer, parcel),

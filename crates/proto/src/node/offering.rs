@@ -176,7 +176,7 @@ impl Node {
             self.schedule().map_or(next, |schedule| schedule.first_open(now + self.cadence.lead()));
         let reachable = reachable.min(self.chain.horizon()).max(next);
         let landing = layout.next_round(id, Round(reachable.0 - 1));
-        Some(View {
+        let view = View {
             base: self.chain.round(),
             params: fragment.params.clone(),
             step: self.chain.books().marks[id.index()].step,
@@ -187,10 +187,14 @@ impl Node {
                 - 1,
             stations,
             norm_bound: self.genesis.settings.norm_bound,
-        })
+        };
+        Some(if self.is_in_lockstep() { view.without_lag() } else { view })
     }
 
     pub(super) fn advance_offers(&mut self) {
+        if self.is_in_lockstep() {
+            return self.offer_step();
+        }
         let Some(schedule) = self.schedule() else { return };
         let lead = self.cadence.lead();
         if let Some((round, at)) =
@@ -242,7 +246,7 @@ impl Node {
         Some(Cut { fragment, mass, scale, cap })
     }
 
-    fn offer(&mut self, round: Round) {
+    pub(super) fn offer(&mut self, round: Round) {
         let has_taker = match self.uplink.parent().map(|parent| parent.station) {
             Some(parent) => {
                 self.chain.roster().is_trusted(self.me) || self.chain.sponsors(parent, self.me)
@@ -261,7 +265,8 @@ impl Node {
 
     /// Learns the fate of our offers from the seal that has just been applied.
     pub(super) fn settle_offers(&mut self, manifest: &[Entry]) {
-        if let Some(schedule) = self.schedule().filter(|_| self.fence.has_caught_up(&self.chain)) {
+        let on_schedule = self.fence.has_caught_up(&self.chain) && !self.is_in_lockstep();
+        if let Some(schedule) = self.schedule().filter(|_| on_schedule) {
             // The seals that were missed in an outage come all at once, and count as one delay.
             if self.now - self.cadence.looped_at >= schedule.period / 2 {
                 self.cadence.loops.push(self.now - schedule.close(self.chain.round()));

@@ -20,7 +20,13 @@ const LATE_PARCELS: usize = 3;
 /// Paced relaying sends outward no less than a usual round's updates, halved this many times.
 const MAX_HALVINGS: u32 = 3;
 
-fn parcel(edge: EdgeId, sent_at: Micros, round: Round, sum: Sum, packed: Packed) -> Message {
+pub(super) fn parcel(
+    edge: EdgeId,
+    sent_at: Micros,
+    round: Round,
+    sum: Sum,
+    packed: Packed,
+) -> Message {
     let Sum { manifest, checksum, .. } = sum;
     Message::Parcel(Parcel { edge, sent_at, round, manifest, checksum, sum: packed })
 }
@@ -138,6 +144,9 @@ impl Node {
     }
 
     pub(super) fn advance_relay(&mut self) {
+        if self.is_in_lockstep() {
+            return self.pass_step_inward();
+        }
         self.send_inward();
         self.send_outward();
     }

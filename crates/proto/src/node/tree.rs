@@ -141,12 +141,12 @@ impl Node {
             self.children.release_all();
         }
         if self.leadership.is_none() {
-            let situation = Situation {
-                chain: &self.chain,
-                progress_at: self.progress_at,
-                period: self.period(),
-                whole,
+            // Synchronous seals come in bursts after long waits, which is no parent's fault.
+            let (progress_at, period) = match self.is_in_lockstep() {
+                true => (self.now, 1),
+                false => (self.progress_at, self.period()),
             };
+            let situation = Situation { chain: &self.chain, progress_at, period, whole };
             if let Some(change) =
                 self.uplink.review(self.now, &situation, &mut self.links, &mut self.effects)
             {

@@ -1,0 +1,151 @@
+//! Synchronous training on the same tree, links and coding: the rival that Relaywood is raced against.
+//!
+//! A sweep is one step. Each station takes one gradient on the sealed model. A relay passes a round's
+//! sum inward as soon as it and all of its live children have delivered, and the leader then seals at
+//! once. With several fragments the rounds follow each other up and down the tree, as a pipelined
+//! all-reduce. A station that dies, stalls or is catching up is not waited for.
+//!
+//! The first sweep is empty, and only announces the terms. When the run's time is up, the usual rules
+//! take over and drain what is left.
+
+use std::ops::RangeInclusive;
+
+use super::Node;
+use crate::{Cut, EdgeId, Link, Message, Micros, Output, Report, Round, StationId};
+
+/// How far this station's own part of a step has come.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+enum Stage {
+    #[default]
+    Stepping,
+    Stepped,
+    Logging,
+    Offered,
+}
+
+/// This station's part in the step under way.
+#[derive(Default)]
+pub(super) struct Barrier {
+    /// The sweep that `stage` is about.
+    sweep: u64,
+    stage: Stage,
+    /// The last round that the parent has been told is complete here.
+    told: Option<(EdgeId, Round)>,
+}
+
+impl Node {
+    /// Whether the trainer of a synchronous run should take a step now.
+    pub fn wants_step(&self) -> bool {
+        self.is_in_lockstep() && self.stage() == Stage::Stepping
+    }
+
+    /// The trainer of a synchronous run has taken its step.
+    pub fn handle_step(&mut self, now: Micros) {
+        self.stir(now);
+        if self.wants_step() {
+            self.set_stage(Stage::Stepped);
+        }
+    }
+
+    pub(super) fn is_in_lockstep(&self) -> bool {
+        let settings = &self.genesis.settings;
+        let elapsed_s = self.chain.head().map_or(0.0, |seal| seal.elapsed_ms as f32 / 1e3);
+        settings.lockstep.is_some()
+            && !self.chain.is_overtime(elapsed_s, settings)
+            && !self.sealer().is_some_and(|sealer| sealer.is_overtime(self.now, settings))
+    }
+
+    fn sweep_len(&self) -> u64 {
+        u64::from(self.chain.layout().fragments)
+    }
+
+    /// The sweep that the present step goes into.
+    fn sweep(&self) -> u64 {
+        (self.chain.round().0 / self.sweep_len()).max(1)
+    }
+
+    /// The rounds of that sweep that are not sealed yet.
+    fn step_rounds(&self) -> RangeInclusive<u64> {
+        let first = self.sweep() * self.sweep_len() + 1;
+        first.max(self.chain.round().0 + 1)..=first + self.sweep_len() - 1
+    }
+
+    fn stage(&self) -> Stage {
+        if self.barrier.sweep == self.sweep() { self.barrier.stage } else { Stage::Stepping }
+    }
+
+    fn set_stage(&mut self, stage: Stage) {
+        (self.barrier.sweep, self.barrier.stage) = (self.sweep(), stage);
+    }
+
+    fn takes_part(&self) -> bool {
+        self.fence.is_passed(&self.chain) && self.replica.is_whole(&self.chain)
+    }
+
+    /// Takes the place of the usual offers, which go by the clock.
+    pub(super) fn offer_step(&mut self) {
+        if !self.takes_part() || self.chain.round().0 < self.sweep_len() {
+            return;
+        }
+        match self.stage() {
+            Stage::Stepped => {
+                for round in self.step_rounds().map(Round).filter(|_| self.outbox.has_room()) {
+                    let cut = self.chain.terms(round).map(|terms| {
+                        let cap = terms.cap_steps(self.chain.roster().size()) as f32 / 2.0;
+                        let fragment = self.chain.layout().fragment_of(round);
+                        Cut { fragment, mass: 1.0, scale: terms.scale, cap: cap * terms.scale.grid }
+                    });
+                    self.effects.outputs.extend(cut.map(Output::Cut));
+                }
+                self.set_stage(Stage::Logging);
+            }
+            Stage::Logging if self.outbox.is_durable() => {
+                self.step_rounds().for_each(|round| self.offer(Round(round)));
+                self.set_stage(Stage::Offered);
+            }
+            _ => {}
+        }
+    }
+
+    /// Whether this station and all of its live children have delivered to `round`.
+    fn is_complete(&self, round: Round) -> bool {
+        self.step_rounds().contains(&round.0)
+            && (self.stage() == Stage::Offered || !self.takes_part())
+            && self.children.present(self.now).all(|(_, child)| child.delivered >= round)
+    }
+
+    /// Whether the leader should seal `round` now.
+    pub(super) fn step_is_due(&self, round: Round, report: &Report) -> bool {
+        let announces_terms = round.0 <= self.sweep_len() && report.survey.norm(0.75) > 0.0;
+        announces_terms || self.is_complete(round)
+    }
+
+    /// Takes the place of the usual relaying.
+    pub(super) fn pass_step_inward(&mut self) {
+        let Some(parent) = self.uplink.parent() else { return };
+        let (link, edge) = (Link::Out(parent.station), parent.edge);
+        for round in self.step_rounds().map(Round) {
+            let told = self.barrier.told.is_some_and(|told| told.0 == edge && told.1 >= round);
+            if !told && !self.is_complete(round) {
+                return;
+            }
+            // What an orphan brings after that is sent on too, in case it is still in time.
+            let open = self.relay.iter_mut().find(|(open, _)| *open == round);
+            if let Some(sum) = open.and_then(|(_, open)| open.take_inward()) {
+                let packed = sum.vector.pack();
+                self.effects
+                    .send(link, super::relaying::parcel(edge, self.now, round, sum, packed));
+            }
+            if !told {
+                self.effects.send(link, Message::Delivered { edge, round });
+                self.barrier.told = Some((edge, round));
+            }
+        }
+    }
+
+    pub(super) fn on_delivered(&mut self, peer: StationId, edge: EdgeId, round: Round) {
+        if let Some(child) = self.children.on_edge(peer, edge) {
+            child.delivered = round;
+        }
+    }
+}

@@ -79,7 +79,8 @@ fn tune(rate_hint: f32, run: impl Fn(f32) -> Curve + Sync) -> Tuned {
         // Ties go to the lower rate, which leads out of a range where every run diverges.
         let by_accuracy = |&a: &usize, &b: &usize| runs[b].accuracy.total_cmp(&runs[a].accuracy);
         let best = (0..runs.len()).min_by(by_accuracy).unwrap_or(0);
-        if best == 0 && lowest > -MAX_OCTAVES {
+        // Runs that have all collapsed score about the same, so a near tie brackets nothing.
+        if runs[0].accuracy > runs[best].accuracy - 0.5 && lowest > -MAX_OCTAVES {
             lowest -= 1;
             runs.insert(0, attempt(lowest));
         } else if best + 1 == runs.len() && highest < MAX_OCTAVES {

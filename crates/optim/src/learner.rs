@@ -1,9 +1,17 @@
 //! A station's side of learning: where to take gradients, and how they become an update.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
-use crate::vector::norm;
+use crate::vector::{nearest, norm};
+use crate::whitener::Whitener;
 use crate::{Params, Step};
+
+/// A push that was heard is likely to go on for some rounds, so it counts this many times.
+const HEARD_PERSISTENCE: f32 = 2.5;
+/// The rounding error is kept in a byte, in this part of a grid step.
+const ERROR_UNIT: f32 = 1.0 / 254.0;
 
 /// The units that a run's updates share.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -49,25 +57,36 @@ pub struct Outlook<'a> {
 pub struct Learner {
     gradient_sum: Vec<f32>,
     steps: u32,
-    rounding_error: Vec<f32>,
+    rounding_error: Vec<i8>,
     norm: f32,
+    /// The sealed state that was last looked at, which says how to finish an update.
+    seen: Option<(Arc<Vec<f32>>, Arc<Whitener>, Step)>,
 }
 
 impl Learner {
     /// A learner for a fragment of `len` parameters.
     pub fn new(len: usize) -> Self {
-        Self { gradient_sum: vec![0.0; len], steps: 0, rounding_error: vec![0.0; len], norm: 0.0 }
+        let (gradient_sum, rounding_error) = (vec![0.0; len], vec![0; len]);
+        Self { gradient_sum, steps: 0, rounding_error, norm: 0.0, seen: None }
     }
 
-    /// Writes the weights at which the trainer should take its next gradient.
+    /// Writes the weights at which the trainer should take its next gradient: where the model
+    /// will be when that gradient takes effect, and a little further.
+    ///
+    /// A slow or distant station so looks further ahead than a quick or central one.
     pub fn look_ahead(&mut self, outlook: &Outlook, weights_out: &mut [f32]) {
-        let Outlook { params, step, .. } = outlook;
-        let coast = step.momentum / (1.0 - step.momentum);
-        for ((out, w), v) in weights_out.iter_mut().zip(&params.weights).zip(&params.velocity) {
+        let Outlook { params, step, .. } = *outlook;
+        self.seen = Some((Arc::clone(&params.weights), Arc::clone(&params.whitener), step));
+        let memory = 1.0 / (1.0 - step.momentum);
+        let lead = outlook.lead_sweeps - 1.0 + outlook.step_sweeps;
+        let horizon = |lead: f32| lead.max(0.0).min(memory) + step.foresight;
+        let coast = horizon(lead);
+        for ((out, w), v) in weights_out.iter_mut().zip(&*params.weights).zip(&params.velocity) {
             *out = w - coast * v;
         }
         for heard in outlook.heard {
-            let gain = step.reach() * heard.unit;
+            let sweeps = (1.0 + horizon(lead - heard.sweeps_ahead as f32)).min(memory);
+            let gain = HEARD_PERSISTENCE * sweeps * step.rate * heard.unit;
             for (out, &s) in weights_out.iter_mut().zip(heard.sum) {
                 *out -= gain * s as f32;
             }
@@ -80,7 +99,9 @@ impl Learner {
         if !length.is_finite() {
             return;
         }
-        self.norm += (length - self.norm) * if self.norm > 0.0 { 0.25 } else { 1.0 };
+        if self.norm == 0.0 {
+            self.norm = length;
+        }
         self.steps += 1;
         for (sum, g) in self.gradient_sum.iter_mut().zip(gradient) {
             *sum += g;
@@ -101,18 +122,14 @@ impl Learner {
     /// integers, times the grid, is at most `cap`.
     pub fn cut(&mut self, mass: f32, scale: Scale, cap: f32) -> Vec<i32> {
         let steps = std::mem::take(&mut self.steps).max(1) as f32;
-        let length = norm(&self.gradient_sum) as f32 / steps * mass;
+        self.penalise_and_whiten(steps);
+        let length = norm(&self.gradient_sum) as f32 / steps;
+        if length.is_finite() {
+            self.norm += 0.5 * (length - self.norm);
+        }
         let allowed = (scale.clip * mass).min(cap);
-        let gain = mass / steps * if length > allowed { allowed / length } else { 1.0 };
-        let pending = self.gradient_sum.iter_mut().zip(&mut self.rounding_error);
-        let mut update: Vec<i32> = pending
-            .map(|(sum, error)| {
-                let wanted = std::mem::take(sum) * gain + *error;
-                let rounded = (wanted / scale.grid).round_ties_even();
-                *error = wanted - rounded * scale.grid;
-                rounded as i32
-            })
-            .collect();
+        let weight = mass.min(allowed / length);
+        let mut update = self.round(weight / steps / scale.grid);
         let rounded_length = norm(&update) * f64::from(scale.grid);
         if rounded_length > f64::from(cap) {
             // Rounding towards zero cannot lengthen the vector again.
@@ -120,5 +137,27 @@ impl Learner {
             update.iter_mut().for_each(|value| *value = (f64::from(*value) * shrink) as i32);
         }
         update
+    }
+
+    fn penalise_and_whiten(&mut self, steps: f32) {
+        let Some((weights, whitener, step)) = &self.seen else { return };
+        for (strip, inputs) in whitener.strips() {
+            let decay = steps * (step.decay_per_input * inputs as f32).min(step.most_decay);
+            let pairs = self.gradient_sum[strip.clone()].iter_mut().zip(&weights[strip]);
+            pairs.for_each(|(sum, w)| *sum += decay * w);
+        }
+        whitener.apply(&mut self.gradient_sum);
+    }
+
+    /// Empties the sum into integers. What rounding drops goes into the next update.
+    fn round(&mut self, gain: f32) -> Vec<i32> {
+        let pending = self.gradient_sum.iter_mut().zip(&mut self.rounding_error);
+        let rounded = pending.map(|(sum, error)| {
+            let wanted = std::mem::take(sum) * gain + f32::from(*error) * ERROR_UNIT;
+            let rounded = nearest(wanted);
+            *error = nearest((wanted - rounded as f32) * ERROR_UNIT.recip()) as i8;
+            rounded
+        });
+        rounded.collect()
     }
 }

@@ -6,11 +6,13 @@
 //!   with the functions in [`tune`].
 
 mod learner;
+mod matrix;
 mod params;
 mod strips;
 mod survey;
 pub mod tune;
 mod vector;
+mod whitener;
 
 pub use learner::{Heard, Learner, Outlook, Scale};
 pub use params::{Params, Step};

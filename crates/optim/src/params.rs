@@ -1,22 +1,32 @@
 //! A fragment's sealed state, and the one deterministic step that changes it.
 
-use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::tune::Progress;
 use crate::vector::flush;
+use crate::whitener::Whitener;
 
 /// What a seal tells every station to do with the round's mean update. The default does nothing.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+///
+/// Only the rate and the momentum touch the weights. The rest shapes the updates still to come.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Step {
     /// How much of the mean update joins the velocity.
     pub rate: f32,
     /// How much of the velocity survives the round.
     pub momentum: f32,
-}
-
-impl Default for Step {
-    fn default() -> Self {
-        Self { rate: 0.0, momentum: 0.0 }
-    }
+    /// How much of the whitening's covariance to replace by this round's. Mostly zero.
+    pub refresh: f32,
+    /// Stations look this many sweeps beyond where their work will land, which damps oscillation.
+    pub foresight: f32,
+    /// The L2 penalty on a tensor, for each of its inputs.
+    pub decay_per_input: f32,
+    /// The greatest L2 penalty on any tensor.
+    pub most_decay: f32,
+    /// The tuner's memory. It rides in the seal so that it survives a change of leader.
+    pub(crate) progress: Progress,
 }
 
 impl Step {
@@ -30,31 +40,42 @@ impl Step {
 
     /// The same step with its reach multiplied by `factor`.
     pub fn slowed(self, factor: f32) -> Self {
-        Self { rate: self.rate * factor, ..self }
+        let progress = Progress { reach: self.progress.reach * factor, ..self.progress };
+        Self { rate: self.rate * factor, progress, ..self }
     }
 
     /// Whether the step is safe to apply.
     pub fn is_sane(&self) -> bool {
-        self.rate >= 0.0 && (0.0..1.0).contains(&self.momentum) && self.reach().is_finite()
+        let Progress { age, refreshed_at, signal, reach } = self.progress;
+        let own = [self.reach(), self.foresight, self.decay_per_input, self.most_decay];
+        let mut amounts = own.into_iter().chain([age, refreshed_at, signal, reach]);
+        (0.0..1.0).contains(&self.momentum)
+            && (0.0..=1.0).contains(&self.refresh)
+            && amounts.all(|amount| amount.is_finite() && amount >= 0.0)
     }
 }
 
 /// One fragment's sealed state. It is the same at every station, bit for bit.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Params {
-    pub(crate) weights: Vec<f32>,
+    pub(crate) weights: Arc<Vec<f32>>,
     pub(crate) velocity: Vec<f32>,
+    pub(crate) whitener: Arc<Whitener>,
 }
 
 impl Params {
-    /// A fragment at rest.
+    /// A fragment at rest that is one plain vector.
     pub fn new(weights: Vec<f32>) -> Self {
-        Self { velocity: vec![0.0; weights.len()], weights }
+        Self::shaped(weights, &[])
     }
 
-    /// A fragment at rest, made of strips with these `[rows, columns]`.
-    pub fn shaped(weights: Vec<f32>, _shapes: &[[usize; 2]]) -> Self {
-        Self::new(weights)
+    /// A fragment at rest that is made of strips with these `[outputs, inputs]`, as
+    /// [`deal`](crate::deal) gives them. If they do not add up, it is taken as one vector.
+    pub fn shaped(weights: Vec<f32>, shapes: &[[usize; 2]]) -> Self {
+        let len = weights.len();
+        let whitener = Whitener::new(shapes, len).or_else(|| Whitener::new(&[[len, 1]], len));
+        let whitener = Arc::new(whitener.unwrap_or_default());
+        Self { weights: Arc::new(weights), velocity: vec![0.0; len], whitener }
     }
 
     /// The model's weights.
@@ -62,18 +83,24 @@ impl Params {
         &self.weights
     }
 
-    /// All of the state, weights first, for hashing and storage.
+    /// All of the state, for hashing and storage: the weights, the velocity, and two tensors of
+    /// other lengths for the whitening.
     pub fn tensors(&self) -> Vec<&[f32]> {
-        vec![&self.weights, &self.velocity]
+        vec![&self.weights, &self.velocity, &self.whitener.shapes, &self.whitener.covariances]
     }
 
     /// The inverse of [`Self::tensors`], or `None` if the number or the lengths are wrong.
     pub fn from_tensors(tensors: Vec<Vec<f32>>) -> Option<Self> {
-        let [weights, velocity] = <[Vec<f32>; 2]>::try_from(tensors).ok()?;
-        (weights.len() == velocity.len()).then_some(Self { weights, velocity })
+        let [weights, velocity, shapes, covariances] = <[Vec<f32>; 4]>::try_from(tensors).ok()?;
+        let whitener = Arc::new(Whitener::restored(shapes, covariances, weights.len())?);
+        (weights.len() == velocity.len()).then(|| Self {
+            weights: weights.into(),
+            velocity,
+            whitener,
+        })
     }
 
-    /// The state after a round whose mean update is `sum × unit`. A short `sum` ends in zeros.
+    /// The state after a round whose mean update is `sum × unit`. An empty `sum` stands for zeros.
     pub fn stepped(&self, step: &Step, sum: &[i32], unit: f32) -> Self {
         let gain = step.rate * unit;
         let mut velocity: Vec<f32> =
@@ -82,6 +109,22 @@ impl Params {
             *v += gain * s as f32;
         }
         let weights = self.weights.iter().zip(&velocity).map(|(w, v)| w - v).collect();
-        Self { weights, velocity }
+        let due = step.refresh > 0.0 && sum.len() == velocity.len();
+        let refreshed = due.then(|| self.whitener.refreshed(sum, step.refresh)).flatten();
+        let whitener = refreshed.map_or_else(|| Arc::clone(&self.whitener), Arc::new);
+        Self { weights: Arc::new(weights), velocity, whitener }
+    }
+}
+
+impl Serialize for Params {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.tensors().serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Params {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Self::from_tensors(Vec::deserialize(deserializer)?)
+            .ok_or_else(|| serde::de::Error::custom("a fragment's tensors do not fit together"))
     }
 }

@@ -3,6 +3,7 @@
 //! Only quantiles are read from them, so a few stations that lie move nothing far.
 
 use std::collections::BTreeMap;
+use std::convert::identity;
 
 use serde::{Deserialize, Serialize};
 
@@ -48,6 +49,11 @@ impl Histogram {
         self.0.values().map(|&count| u64::from(count)).sum()
     }
 
+    /// The mean of `map` over five evenly spread quantiles, which the outer tenths cannot move.
+    fn mean_of(&self, map: fn(f32) -> f32) -> f32 {
+        [0.11, 0.3, 0.5, 0.7, 0.89].map(|at| map(self.quantile(at))).iter().sum::<f32>() / 5.0
+    }
+
     /// Zero if the histogram is empty.
     fn quantile(&self, quantile: f32) -> f32 {
         let rank = (self.count() as f32 * quantile.clamp(0.0, 1.0)).ceil().max(1.0) as u64;
@@ -68,6 +74,7 @@ pub struct Survey {
     loop_s: Histogram,
     norm: Histogram,
     loss: Histogram,
+    rows: Histogram,
 }
 
 impl Survey {
@@ -79,6 +86,7 @@ impl Survey {
             loop_s: Histogram::of(sample.loop_s),
             norm: Histogram::of(sample.norm),
             loss: Histogram::of(sample.loss),
+            rows: Histogram::of(sample.rows),
         }
     }
 
@@ -89,6 +97,7 @@ impl Survey {
         self.loop_s.merge(&other.loop_s);
         self.norm.merge(&other.norm);
         self.loss.merge(&other.loss);
+        self.rows.merge(&other.rows);
     }
 
     /// How many stations the survey covers.
@@ -98,7 +107,7 @@ impl Survey {
 
     /// Whether honest merging could have made this survey: no station is counted twice.
     pub fn is_sane(&self) -> bool {
-        let histograms = [&self.step_s, &self.loop_s, &self.norm, &self.loss];
+        let histograms = [&self.step_s, &self.loop_s, &self.norm, &self.loss, &self.rows];
         self.stations <= MAX_STATIONS
             && histograms.iter().all(|histogram| {
                 histogram.count() <= u64::from(self.stations)
@@ -119,6 +128,19 @@ impl Survey {
     /// The median training loss.
     pub fn loss(&self) -> f32 {
         self.loss.quantile(0.5)
+    }
+
+    pub(crate) fn typical_lag_s(&self) -> f32 {
+        self.loop_s.mean_of(identity) + self.step_s.mean_of(identity)
+    }
+
+    pub(crate) fn typical_loss(&self) -> f32 {
+        self.loss.mean_of(identity)
+    }
+
+    /// A harmonic mean: every station counts equally, so the small shards are overfitted first.
+    pub(crate) fn typical_rows(&self) -> Option<f32> {
+        Some(self.rows.mean_of(f32::recip).recip()).filter(|&rows| rows > 0.0)
     }
 
     /// The norm that the share `quantile` of the stations stay under. Zero until one has reported.

@@ -1,8 +1,92 @@
 //! The leader's choices, as pure functions of what the stations report.
+//!
+//! Time is counted in *lags*: the typical time from reading the model to the effect of that work.
+//! Distance is counted against the norm that the weights would have if freshly initialised.
+//! `docs/learning.md` explains the rules, and `journal/` how the constants were found.
 
+use serde::{Deserialize, Serialize};
+
+use crate::vector::{norm, sum_pairs};
 use crate::{Params, Scale, Step, Survey};
 
 const SHORTEST_SWEEP_S: f32 = 0.1;
+const SWEEPS_PER_LAG: f32 = 8.0;
+/// The speed falls linearly to nearly nothing over this last share of the run.
+const COOLING_SHARE: f32 = 0.5;
+const COLDEST: f32 = 0.01;
+/// However faint the gradients get, the reach per lag stays within this many times the user's rate.
+const MOST_REACH: f32 = 150.0;
+/// The weight of new sums in the whitening, per lag.
+const REFRESH_PER_LAG: f32 = 0.16;
+/// The L2 penalty per input is this, times a power of the loss, over a power of the rows.
+const DECAY: f32 = 3.2e-5;
+const DECAY_ROWS: f32 = 32_768.0;
+const DECAY_ROWS_POWER: f32 = 0.8;
+const DECAY_LOSS_POWER: f32 = 0.7;
+/// The most L2 penalty, against the one that stopping synchronous SGD on time amounts to.
+const MOST_DECAY: f32 = 0.3;
+/// Skewed gradients only cancel if none is shortened, so the clip is far above the usual norm.
+const CLIP_NORMS: f32 = 4.0;
+/// The grid, against the root mean square of a station's update.
+const GRID: f32 = 1.0;
+
+/// The shape of a run. Ages and spans are in lags, and speeds in natural norms per lag.
+struct Recipe {
+    speed: f32,
+    /// More stations give less noise: the speed grows with this power of their number.
+    stations_power: f32,
+    warm_up: f32,
+    /// From about this age on, the speed falls and the memory grows.
+    prime: f32,
+    slowing_power: f32,
+    /// How long momentum remembers, at first.
+    memory: f32,
+    memory_power: f32,
+    foresight: f32,
+    /// The share of the memory that adds to the foresight.
+    foresight_of_memory: f32,
+    /// How long the length of the signal is averaged over.
+    signal_span: f32,
+    /// No round may push the velocity beyond this many times the wanted speed.
+    overshoot: f32,
+}
+
+const RELAYED: Recipe = Recipe {
+    speed: 0.13,
+    stations_power: 0.01,
+    warm_up: 7.0,
+    prime: 20.0,
+    slowing_power: 0.85,
+    memory: 6.0,
+    memory_power: 0.55,
+    foresight: 0.7,
+    foresight_of_memory: 0.11,
+    signal_span: 0.7,
+    overshoot: 1.15,
+};
+
+const LOCKSTEP: Recipe = Recipe {
+    speed: 0.2,
+    stations_power: 0.01,
+    warm_up: 3.0,
+    prime: 20.0,
+    slowing_power: 0.5,
+    memory: 4.0,
+    memory_power: 0.3,
+    foresight: 0.3,
+    foresight_of_memory: 0.11,
+    signal_span: 0.7,
+    overshoot: 1.15,
+};
+
+/// Tuning for synchronous training, as multiples of what suits it best in general.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Lockstep {
+    /// Multiplies the distance moved in a step.
+    pub speed: f32,
+    /// Multiplies the number of steps that momentum remembers.
+    pub memory: f32,
+}
 
 /// What the leader knows when it makes a choice.
 #[derive(Clone, Copy, Debug)]
@@ -25,43 +109,128 @@ pub struct Conditions<'a> {
     pub sync_rate: f32,
     /// Whether the slowest link sets the length of a sweep.
     pub link_bound: bool,
+    /// Set if every round waits for every station. The survey's times are then ignored.
+    pub lockstep: Option<Lockstep>,
 }
 
 impl Conditions<'_> {
-    /// The typical time from reading the model to the effect of that work.
-    fn lag_s(&self) -> f32 {
-        self.survey.loop_s(0.75) + self.survey.step_s(0.75) + self.sweep_s
+    fn recipe(&self) -> Recipe {
+        self.lockstep.map_or(RELAYED, |Lockstep { speed, memory }| Recipe {
+            speed: speed * LOCKSTEP.speed,
+            memory: memory * LOCKSTEP.memory,
+            ..LOCKSTEP
+        })
+    }
+
+    fn lag_sweeps(&self) -> f32 {
+        let lag = self.survey.typical_lag_s() / self.sweep_s + 0.5;
+        if self.lockstep.is_some() { 1.0 } else { lag.max(1.0) }
+    }
+
+    /// The steps that synchronous training would take in the planned time.
+    fn synchronous_steps(&self) -> f32 {
+        let waiting_s = self.survey.step_s(0.9) + self.survey.loop_s(0.9);
+        self.planned_s / (self.sweep_s + if self.lockstep.is_some() { 0.0 } else { waiting_s })
+    }
+
+    /// The L2 penalty per input. This optimiser gets much further than SGD does in the same time,
+    /// so it would overfit where SGD just runs out of steps. Few rows and noisy labels call for more.
+    fn decay_per_input(&self) -> f32 {
+        let Some(rows) = self.survey.typical_rows() else { return 0.0 };
+        let scarcity = DECAY_ROWS / (rows * self.stations as f32);
+        let noise = self.survey.typical_loss().min(2.0);
+        DECAY * scarcity.powf(DECAY_ROWS_POWER) * noise.powf(DECAY_LOSS_POWER)
+    }
+}
+
+/// What the tuner carries from one round of a fragment to the next.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Progress {
+    /// The lags trained so far.
+    pub age: f32,
+    /// The age at the whitening's last refresh.
+    pub refreshed_at: f32,
+    /// The recent length of the mean update, once momentum has smoothed it.
+    pub signal: f32,
+    /// The reach that the last round would have had if it could not overshoot.
+    pub reach: f32,
+}
+
+impl Progress {
+    /// How much of the whitening to replace now. Refreshes get rarer as the model settles.
+    fn take_refresh(&mut self) -> f32 {
+        let (gap, maturity) = (self.age - self.refreshed_at, 1.0 + self.age / 30.0);
+        if gap < 0.25 * maturity {
+            return 0.0;
+        }
+        self.refreshed_at = self.age;
+        (gap * (REFRESH_PER_LAG / maturity).max(1.0 / self.age)).min(1.0)
     }
 }
 
 /// The step for the round whose mean update is `sum × unit`.
-pub fn step(
-    now: &Conditions,
-    _previous: &Step,
-    _params: &Params,
-    _sum: &[i32],
-    _unit: f32,
-) -> Step {
-    let lag_sweeps = now.lag_s() / now.sweep_s;
-    let momentum = 1.0 - 0.2 / lag_sweeps;
-    let left = (1.0 - now.elapsed_s / now.planned_s).clamp(0.02, 1.0);
-    let reach = 5.0 * now.sync_rate / lag_sweeps * left;
-    Step { rate: reach * (1.0 - momentum), momentum }
+///
+/// The schedule sets how fast the weights should move, and the rate is whatever makes them. So a
+/// sharp task, a long lag or a wrong hint can slow learning, but cannot make it run away.
+pub fn step(now: &Conditions, previous: &Step, params: &Params, sum: &[i32], unit: f32) -> Step {
+    let (recipe, lag, mut progress) = (now.recipe(), now.lag_sweeps(), previous.progress);
+    let (update, velocity) = (norm(sum) as f32 * unit, norm(&params.velocity) as f32);
+    if update == 0.0 && progress.age == 0.0 {
+        return *previous;
+    }
+    progress.age += 1.0 / lag;
+    let maturity = 1.0 + progress.age / recipe.prime;
+    let memory = (lag * recipe.memory * maturity.powf(recipe.memory_power)).clamp(1.0, 1e5);
+    let momentum = 1.0 - 1.0 / memory;
+
+    let cooling = ((1.0 - now.elapsed_s / now.planned_s) / COOLING_SHARE).clamp(COLDEST, 1.0);
+    let heat = (progress.age / recipe.warm_up).min(1.0) * cooling / lag;
+    let crowd = (now.stations as f32 / 64.0).powf(recipe.stations_power);
+    let speed = recipe.speed * crowd * params.whitener.natural_norm() * heat
+        / maturity.powf(recipe.slowing_power);
+
+    let seen =
+        if progress.reach > 0.0 && velocity > 0.0 { velocity / progress.reach } else { update };
+    let blend = (1.0 / (lag * recipe.signal_span.min(progress.age))).min(1.0);
+    progress.signal = ((1.0 - blend) * progress.signal.powi(2) + blend * seen.powi(2)).sqrt();
+    progress.reach = (speed / progress.signal).min(MOST_REACH * now.sync_rate * heat);
+
+    let along = sum_pairs(&params.velocity, sum, |v, s| f64::from(v) * f64::from(s)) as f32 * unit;
+    let room = (recipe.overshoot * speed).max(velocity).powi(2) - (momentum * velocity).powi(2);
+    Step {
+        rate: (progress.reach / memory).min(most_rate(momentum * along, update, room)),
+        momentum,
+        refresh: if update > 0.0 { progress.take_refresh() } else { 0.0 },
+        foresight: recipe.foresight * lag + recipe.foresight_of_memory * (memory - 1.0),
+        decay_per_input: now.decay_per_input(),
+        most_decay: (MOST_DECAY / (now.sync_rate * now.synchronous_steps())).min(1.0),
+        progress,
+    }
+}
+
+/// The rate at which an update of this `length` adds `room` to the velocity's squared norm.
+/// `along` is its dot product with that velocity.
+fn most_rate(along: f32, length: f32, room: f32) -> f32 {
+    if length == 0.0 {
+        return f32::INFINITY;
+    }
+    let ahead = along / length;
+    (((ahead * ahead + room).sqrt() - ahead) / length).max(0.0)
 }
 
 /// The grid and the clip: `None` until a norm is reported, and `current` until it is well off.
 pub fn scale(now: &Conditions, current: Option<Scale>) -> Option<Scale> {
     let norm = now.survey.norm(0.75);
-    let clip = 4.0 * norm;
+    let clip = CLIP_NORMS * norm;
     if norm == 0.0 || current.is_some_and(|scale| (0.6..1.6).contains(&(scale.clip / clip))) {
         return current;
     }
-    Some(Scale { grid: norm / (now.fragment_len.max(1) as f32).sqrt(), clip })
+    Some(Scale { grid: GRID * norm / (now.fragment_len.max(1) as f32).sqrt(), clip })
 }
 
 /// The longest sweep that costs learning next to nothing.
 pub fn sweep_s(survey: &Survey) -> f32 {
-    ((survey.loop_s(0.5) + survey.step_s(0.5)) / 8.0).max(SHORTEST_SWEEP_S)
+    ((survey.loop_s(0.5) + survey.step_s(0.5)) / SWEEPS_PER_LAG).max(SHORTEST_SWEEP_S)
 }
 
 /// The default staleness bound, and the age at which updates are refused, in sweeps.

@@ -5,12 +5,23 @@ const LANES: usize = 8;
 /// Sums `term` over the pairs of two slices.
 pub(crate) fn sum_pairs<A: Copy, B: Copy>(a: &[A], b: &[B], term: impl Fn(A, B) -> f64) -> f64 {
     let mut lanes = [0.0; LANES];
-    for (a, b) in a.chunks(LANES).zip(b.chunks(LANES)) {
-        for ((lane, &a), &b) in lanes.iter_mut().zip(a).zip(b) {
-            *lane += term(a, b);
+    let len = a.len().min(b.len());
+    let ((a, a_rest), (b, b_rest)) = (a[..len].as_chunks::<LANES>(), b[..len].as_chunks::<LANES>());
+    for (a, b) in a.iter().zip(b) {
+        for lane in 0..LANES {
+            lanes[lane] += term(a[lane], b[lane]);
         }
     }
-    lanes.iter().sum()
+    lanes.into_iter().chain(a_rest.iter().zip(b_rest).map(|(&a, &b)| term(a, b))).sum()
+}
+
+/// The nearest integer, within ±2²². `f32::round` is a function call on many CPUs.
+pub(crate) fn nearest(value: f32) -> i32 {
+    // Floats of this size are one apart, so the addition rounds and the low bits are the answer.
+    const SHIFT: f32 = (3 << 22) as f32;
+    const LIMIT: f32 = (1 << 22) as f32;
+    (if value.is_nan() { 0.0 } else { value.clamp(-LIMIT, LIMIT) } + SHIFT).to_bits() as i32
+        - SHIFT.to_bits() as i32
 }
 
 /// The L2 norm.

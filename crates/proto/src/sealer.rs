@@ -219,6 +219,7 @@ impl Sealer {
             planned_s: self.tip.planned_s(desk.settings),
             sync_rate: desk.settings.sync_rate,
             link_bound: self.link_bound,
+            lockstep: None,
         };
         // A synchronous run tells the time in steps, of which the first sweep is not one.
         let steps = (self.tip.round().0 / u64::from(timed.fragments)).saturating_sub(1) as f32;
@@ -226,6 +227,7 @@ impl Sealer {
             sweep_s: 1.0,
             elapsed_s: steps,
             planned_s: plan.steps as f32,
+            lockstep: Some(tune::Lockstep { speed: plan.speed, memory: plan.memory }),
             ..timed
         })
     }

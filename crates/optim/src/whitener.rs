@@ -1,0 +1,212 @@
+//! Evens out a gradient across the directions of each layer's input.
+//!
+//! Delay limits the rate by the sharpest direction, and every other direction then crawls. So each
+//! station multiplies its gradient by the inverse of the covariance of recent sealed sums, which
+//! is close to the input side of K-FAC. The covariance is sealed state: if stations whitened
+//! differently, their skewed gradients would no longer cancel at the optimum.
+
+use std::ops::Range;
+
+use crate::matrix::Matrix;
+use crate::vector::{flush, sum_pairs};
+
+/// Columns whitened together. The cost in time and memory grows in step with it.
+const BLOCK_COLUMNS: usize = 64;
+/// Added to every eigenvalue, as a share of their mean.
+const DAMPING: f32 = 0.08;
+/// A vector's entries move like those of a matrix whose entries have this variance.
+const VECTOR_VARIANCE: f32 = 0.09;
+/// A block with less than this part of its natural share of the gradient is not boosted further.
+const FAINTEST: f32 = 1e-3;
+
+/// Neighbouring columns of a strip, which are whitened together. A vector has one column.
+#[derive(Clone, Debug, PartialEq)]
+struct Block {
+    /// The strip's place in the fragment.
+    strip: Range<usize>,
+    row_len: usize,
+    columns: Range<usize>,
+}
+
+impl Block {
+    fn read(&self, fragment: &[f32]) -> Matrix {
+        let strip = &fragment[self.strip.clone()];
+        let rows = strip.chunks_exact(self.row_len).map(|row| &row[self.columns.clone()]);
+        let whole = self.columns.len() == self.row_len;
+        let values = if whole { strip.to_vec() } else { rows.collect::<Vec<_>>().concat() };
+        Matrix { columns: self.columns.len(), values }
+    }
+
+    fn write(&self, matrix: &Matrix, gain: f32, fragment: &mut [f32]) {
+        let rows = fragment[self.strip.clone()].chunks_exact_mut(self.row_len);
+        for (row, values) in rows.zip(matrix.rows()) {
+            row[self.columns.clone()].iter_mut().zip(values).for_each(|(out, v)| *out = gain * v);
+        }
+    }
+
+    /// The squared norm that the block would have under a standard initialisation.
+    fn natural_energy(&self) -> f32 {
+        let len = self.strip.len() / self.row_len * self.columns.len();
+        len as f32 * VECTOR_VARIANCE.min(1.0 / self.row_len as f32)
+    }
+}
+
+/// What a block's gradient is multiplied by: `gain × inverse`.
+#[derive(Clone, Debug, PartialEq)]
+struct Factor {
+    inverse: Matrix,
+    gain: f32,
+}
+
+/// One fragment's whitening. Before the first refresh it changes nothing.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(crate) struct Whitener {
+    /// Each strip's rows and columns, as floats so that all of the state is tensors.
+    pub(crate) shapes: Vec<f32>,
+    /// The lower triangle of each block's covariance. The traces add up to 1, or to 0 at first.
+    pub(crate) covariances: Vec<f32>,
+    blocks: Vec<Block>,
+    factors: Vec<Factor>,
+}
+
+impl Whitener {
+    /// For a fragment of `len` values in strips of these shapes, unless they do not add up.
+    pub(crate) fn new(shapes: &[[usize; 2]], len: usize) -> Option<Self> {
+        let shapes: Vec<f32> = shapes.iter().flatten().map(|&size| size as f32).collect();
+        let covariances = vec![0.0; packed_len(&blocks(&shapes, len)?)];
+        Self::restored(shapes, covariances, len)
+    }
+
+    /// Rebuilds a whitener from its two tensors, unless they do not fit a fragment of `len`.
+    pub(crate) fn restored(shapes: Vec<f32>, covariances: Vec<f32>, len: usize) -> Option<Self> {
+        let blocks = blocks(&shapes, len).filter(|b| packed_len(b) == covariances.len())?;
+        Some(Self { shapes, covariances, blocks, factors: Vec::new() }.factorised())
+    }
+
+    /// The fragment's norm under a standard initialisation.
+    pub(crate) fn natural_norm(&self) -> f32 {
+        self.blocks.iter().map(Block::natural_energy).sum::<f32>().sqrt()
+    }
+
+    /// Each strip's place in the fragment, and its number of inputs.
+    pub(crate) fn strips(&self) -> impl Iterator<Item = (Range<usize>, usize)> {
+        let firsts = self.blocks.iter().filter(|block| block.columns.start == 0);
+        firsts.map(|block| (block.strip.clone(), block.row_len))
+    }
+
+    /// Whitens a gradient in place. A typical one keeps its length.
+    pub(crate) fn apply(&self, gradient: &mut [f32]) {
+        for (block, Factor { inverse, gain }) in self.blocks.iter().zip(&self.factors) {
+            block.write(&block.read(gradient).times(inverse), *gain, gradient);
+        }
+    }
+
+    /// The whitener after `weight` of each covariance is replaced by that of a sealed `sum`.
+    pub(crate) fn refreshed(&self, sum: &[i32], weight: f32) -> Option<Self> {
+        let whitened: Vec<f32> = sum.iter().map(|&value| value as f32).collect();
+        let covariance = |(at, (block, old)): (usize, (&Block, Matrix))| {
+            let mut gradient = block.read(&whitened);
+            if let Some(factor) = self.factors.get(at) {
+                gradient = gradient.times(&damped(old).affine(1.0 / factor.gain, 0.0));
+            }
+            gradient.transposed().times(&gradient)
+        };
+        let fresh: Vec<_> =
+            self.blocks.iter().zip(self.unpacked()).enumerate().map(covariance).collect();
+        let total = Some(fresh.iter().map(Matrix::trace).sum::<f32>()).filter(|t| t.is_normal())?;
+        let weight = if self.factors.is_empty() { 1.0 } else { weight };
+        let entries = fresh.iter().flat_map(|m| triangle(m.columns).map(|(at, _)| m.values[at]));
+        let covariances = (self.covariances.iter().zip(entries))
+            .map(|(old, fresh)| flush((1.0 - weight) * old + weight * (fresh / total)));
+        Self::restored(self.shapes.clone(), covariances.collect(), sum.len())
+    }
+
+    fn unpacked(&self) -> impl Iterator<Item = Matrix> {
+        let mut packed = self.covariances.iter();
+        self.blocks.iter().map(move |block| {
+            let mut matrix = Matrix::zeros(block.columns.len(), block.columns.len());
+            for ((at, mirror), &value) in triangle(matrix.columns).zip(&mut packed) {
+                (matrix.values[at], matrix.values[mirror]) = (value, value);
+            }
+            matrix
+        })
+    }
+
+    /// Picks the factors that give each block its natural share of the whitened gradient.
+    fn factorised(self) -> Self {
+        if self.covariances.iter().all(|&value| value == 0.0) {
+            return self;
+        }
+        let natural_norm = self.natural_norm();
+        let factor = |(block, covariance): (&Block, Matrix)| {
+            let mean = covariance.trace() / covariance.columns as f32;
+            let inverse = damped(covariance).inverse();
+            // This is trace(inverse × covariance × inverse), with no product to work out.
+            let squares = sum_pairs(&inverse.values, &inverse.values, |a, b| f64::from(a * b));
+            let energy = mean * (inverse.trace() - DAMPING * squares as f32).max(0.0);
+            let share = block.natural_energy() / (natural_norm * natural_norm);
+            Factor { inverse, gain: (share / (energy + FAINTEST * share)).sqrt() }
+        };
+        Self { factors: self.blocks.iter().zip(self.unpacked()).map(factor).collect(), ..self }
+    }
+}
+
+/// The covariance scaled to a mean eigenvalue of 1, with a floor under its eigenvalues.
+fn damped(covariance: Matrix) -> Matrix {
+    let mean = covariance.trace() / covariance.columns as f32;
+    covariance.affine(1.0 / mean.max(1e-15), DAMPING)
+}
+
+/// The index of each entry in a square matrix's lower triangle, and that of its mirror image.
+fn triangle(size: usize) -> impl Iterator<Item = (usize, usize)> {
+    (0..size).flat_map(move |i| (0..=i).map(move |j| (i * size + j, j * size + i)))
+}
+
+fn packed_len(blocks: &[Block]) -> usize {
+    blocks.iter().map(|block| block.columns.len() * (block.columns.len() + 1) / 2).sum()
+}
+
+/// The blocks of some strips, or `None` unless the strips add up to `fragment_len`.
+fn blocks(shapes: &[f32], fragment_len: usize) -> Option<Vec<Block>> {
+    let (shapes, []) = shapes.as_chunks::<2>() else { return None };
+    let (mut blocks, mut start) = (Vec::new(), 0);
+    for shape in shapes {
+        let [rows, row_len] = shape.map(|size| size as usize);
+        let len =
+            rows.checked_mul(row_len).filter(|len| (1..=fragment_len - start).contains(len))?;
+        // A few very long rows would need a covariance far larger than themselves.
+        let width =
+            if row_len > 1024 { BLOCK_COLUMNS.min(rows.div_ceil(4)) } else { BLOCK_COLUMNS };
+        let ranges = (0..row_len).step_by(width).map(|from| from..row_len.min(from + width));
+        blocks.extend(ranges.map(|columns| Block { strip: start..start + len, row_len, columns }));
+        start += len;
+    }
+    (start == fragment_len).then_some(blocks)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Two rows whose first input is a hundred times as strong as their second.
+    const LOPSIDED: [i32; 4] = [1000, 10, 1000, -10];
+
+    #[test]
+    fn a_weak_input_gains_on_a_strong_one() {
+        let whitener = Whitener::new(&[[2, 2]], 4).unwrap().refreshed(&LOPSIDED, 0.1).unwrap();
+        let mut gradient = [1.0; 4];
+        whitener.apply(&mut gradient);
+        assert!(gradient[1] > 10.0 * gradient[0] && gradient[0] > 0.0, "{gradient:?}");
+    }
+
+    #[test]
+    fn a_refresh_sees_through_the_whitening_in_force() {
+        let first = Whitener::new(&[[2, 2]], 4).unwrap().refreshed(&LOPSIDED, 1.0).unwrap();
+        let mut sum = LOPSIDED.map(|value| 100.0 * value as f32);
+        first.apply(&mut sum);
+        let second = first.refreshed(&sum.map(|value| value as i32), 1.0).unwrap();
+        for (first, second) in first.covariances.iter().zip(&second.covariances) {
+            assert!((first - second).abs() < 1e-5, "{first} became {second}");
+        }
+    }
+}

@@ -1,0 +1,87 @@
+//! The timing of each scenario, reduced to what the optimiser can feel.
+
+use std::ops::Range;
+
+/// A scenario that the study can imitate.
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
+pub enum Name {
+    /// The consortium at its true speeds, with churn.
+    Race,
+    /// The same stations in lock-step: everyone waits for the slowest.
+    LockStep,
+    Harrowgate,
+    Deep,
+    Outages,
+    Lag,
+    Starved,
+    /// Half a minute of the consortium at its true speeds.
+    Short,
+}
+
+/// How a cluster behaves. Station 0 is the slowest, and speeds follow the regions.
+#[derive(Clone, Debug)]
+pub struct Profile {
+    pub duration_s: f64,
+    pub baseline_steps: usize,
+    /// The slowest and the fastest station's.
+    pub steps_per_s: [f64; 2],
+    /// The nearest and the farthest station's delay to the leader, one way.
+    pub delay_s: [f64; 2],
+    pub commit_s: f64,
+    /// Each station's chance of a crash, per second.
+    pub crashes_per_s: f64,
+    /// When the fastest fifth of the stations is cut off.
+    pub cut_off_s: Range<f64>,
+    pub hidden: Vec<usize>,
+    pub fragments: usize,
+    /// What the slowest link can spare for sealed sums, if that limits the sweep.
+    pub bits_per_s: Option<f64>,
+    /// Whether stations hear a round's sum before its seal.
+    pub early_sums: bool,
+    pub lock_step: bool,
+}
+
+impl Name {
+    pub fn profile(self) -> Profile {
+        let at = |speedup: f64, duration_s: f64| Profile {
+            duration_s,
+            baseline_steps: (0.3 * speedup * duration_s) as usize,
+            steps_per_s: [0.3 * speedup, 4.0 * speedup],
+            delay_s: [0.04, 0.05],
+            commit_s: 0.08,
+            crashes_per_s: 0.05 / 3600.0 * speedup,
+            cut_off_s: 0.0..0.0,
+            hidden: vec![64, 64],
+            fragments: 1,
+            bits_per_s: None,
+            early_sums: true,
+            lock_step: false,
+        };
+        match self {
+            Self::Race => at(1.0, 1200.0),
+            Self::LockStep => Profile { lock_step: true, ..at(1.0, 1200.0) },
+            Self::Harrowgate => at(4.0, 300.0),
+            Self::Deep => Profile { delay_s: [0.045, 0.125], ..at(3.0, 300.0) },
+            Self::Outages => Profile { cut_off_s: 20.0..80.0, ..at(5.0, 300.0) },
+            Self::Lag => Profile {
+                baseline_steps: 180,
+                delay_s: [0.25, 2.75],
+                commit_s: 0.5,
+                crashes_per_s: 0.0,
+                ..at(20.0, 900.0)
+            },
+            Self::Starved => Profile {
+                baseline_steps: 300,
+                delay_s: [0.1, 0.15],
+                commit_s: 0.1,
+                crashes_per_s: 0.0,
+                hidden: vec![256, 256],
+                fragments: 8,
+                bits_per_s: Some(0.5e6 * 2.0 / 3.0),
+                early_sums: false,
+                ..at(100.0, 300.0)
+            },
+            Self::Short => at(1.0, 30.0),
+        }
+    }
+}

@@ -1,0 +1,143 @@
+//! One station's trainer and learners, seen from the leader's clock.
+
+use rand::Rng;
+use relaywood_optim::{Heard, Learner, Outlook, Sample, Scale};
+use relaywood_task::baseline::Setup;
+use relaywood_task::{Dataset, Trainer};
+
+use crate::leader::Leader;
+use crate::profile::Profile;
+
+/// Averaging more steps than this into one update changes little and takes long, so they are skipped.
+const MOST_STEPS_PER_SWEEP: f32 = 8.0;
+
+pub struct Station<'a> {
+    pub delay_s: f64,
+    step_s: f64,
+    shard: &'a Dataset,
+    trainer: Trainer,
+    learners: Vec<Learner>,
+    /// For each fragment, when the work in its last update ended.
+    covered_s: Vec<f64>,
+    /// The gradient of the step under way, if there is one.
+    gradient: Option<Vec<f32>>,
+    /// When the step under way ends, or the next one starts.
+    due_s: f64,
+    worked_s: f64,
+    loss: f32,
+    has_cut: bool,
+}
+
+impl<'a> Station<'a> {
+    pub fn new(setup: &Setup<'a>, profile: &Profile, at: usize, rng: &mut impl Rng) -> Self {
+        let rank = (at as f64 + rng.random::<f64>()) / setup.task.shards.len() as f64;
+        let ([slowest, fastest], [near_s, far_s]) = (profile.steps_per_s, profile.delay_s);
+        Self {
+            delay_s: rng.random_range(near_s..=far_s),
+            step_s: 1.0 / (slowest * (fastest / slowest).powf(rank)),
+            shard: &setup.task.shards[at],
+            trainer: Trainer::new(setup.mlp, setup.batch, rng.random()),
+            learners: Vec::new(),
+            covered_s: vec![0.0; profile.fragments],
+            gradient: None,
+            due_s: 0.0,
+            worked_s: 0.0,
+            loss: 0.0,
+            has_cut: false,
+        }
+    }
+
+    /// Forgets all work, and does none before `time_s`.
+    pub fn stop_until(&mut self, time_s: f64, leader: &Leader) {
+        let lens = leader.fragments.iter().map(|f| f.newest().params.weights().len());
+        self.learners = lens.map(Learner::new).collect();
+        self.covered_s.fill(time_s);
+        (self.gradient, self.due_s) = (None, time_s);
+    }
+
+    /// Runs the trainer up to `time_s`. In lock-step it takes just one step.
+    pub fn train_until(&mut self, time_s: f64, leader: &Leader, profile: &Profile) {
+        if profile.lock_step {
+            self.due_s = time_s;
+            self.start_step(leader, profile);
+            return self.finish_step(leader);
+        }
+        while self.due_s <= time_s {
+            self.finish_step(leader);
+            self.start_step(leader, profile);
+            self.due_s += self.step_s.max(leader.sweep_s / f64::from(MOST_STEPS_PER_SWEEP));
+        }
+    }
+
+    fn start_step(&mut self, leader: &Leader, profile: &Profile) {
+        let heard_s = self.due_s - self.delay_s;
+        let lands_s = self.due_s + self.delay_s;
+        let mut model = vec![0.0; leader.parameters()];
+        for (fragment, learner) in leader.fragments.iter().zip(&mut self.learners) {
+            let sealed = fragment.newest_by(heard_s - profile.commit_s);
+            let newest = if profile.early_sums { fragment.newest_by(heard_s) } else { sealed };
+            let heard: Vec<Heard> = (fragment.rounds.range(sealed + 1..newest + 1).zip(1..))
+                .map(|(round, sweeps_ahead)| Heard {
+                    sweeps_ahead,
+                    sum: &round.sum,
+                    unit: round.unit,
+                })
+                .collect();
+            let sealed = &fragment.rounds[sealed];
+            let sweeps = |time_s: f64| (time_s / leader.sweep_s) as f32;
+            let outlook = Outlook {
+                params: &sealed.params,
+                step: sealed.step,
+                heard: &heard,
+                lead_sweeps: if profile.lock_step {
+                    1.0
+                } else {
+                    sweeps(lands_s - sealed.at_s).ceil()
+                },
+                step_sweeps: if profile.lock_step { 0.0 } else { sweeps(self.step_s) },
+                sealed_sweeps: 0,
+                stations: 0,
+            };
+            let mut weights = vec![0.0; sealed.params.weights().len()];
+            learner.look_ahead(&outlook, &mut weights);
+            fragment.scatter(&weights, &mut model);
+        }
+        let mut gradient = vec![0.0; model.len()];
+        self.loss = self.trainer.gradient(&model, self.shard, &mut gradient);
+        self.gradient = Some(gradient);
+    }
+
+    fn finish_step(&mut self, leader: &Leader) {
+        let Some(gradient) = self.gradient.take() else { return };
+        for (fragment, learner) in leader.fragments.iter().zip(&mut self.learners) {
+            learner.add_gradient(&fragment.gather(&gradient));
+        }
+        self.worked_s = self.due_s;
+    }
+
+    /// The station's update, if it has finished a step since its last one.
+    pub fn cut(&mut self, fragment: usize, scale: Scale, sweep_s: f64) -> Option<Vec<i32>> {
+        let learner = Some(&mut self.learners[fragment]).filter(|learner| learner.has_work())?;
+        let covered_s = std::mem::replace(&mut self.covered_s[fragment], self.worked_s);
+        let mass = if self.step_s > sweep_s {
+            (self.worked_s - covered_s).min(self.step_s) / sweep_s
+        } else {
+            1.0
+        };
+        self.has_cut = true;
+        Some(learner.cut(mass as f32, scale, f32::INFINITY))
+    }
+
+    pub fn sample(&self, profile: &Profile) -> Sample {
+        let norms = self.learners.iter().map(Learner::norm);
+        let norm = norms.sum::<f32>() / self.learners.len() as f32;
+        let loop_s = 2.0 * self.delay_s + profile.commit_s;
+        Sample {
+            step_s: if norm > 0.0 { self.step_s as f32 } else { 0.0 },
+            loop_s: if self.has_cut { loop_s as f32 } else { 0.0 },
+            norm,
+            loss: self.loss,
+            rows: self.shard.rows() as f32,
+        }
+    }
+}

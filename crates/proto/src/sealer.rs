@@ -227,7 +227,7 @@ impl Sealer {
             sweep_s: 1.0,
             elapsed_s: steps,
             planned_s: plan.steps as f32,
-            lockstep: Some(tune::Lockstep { speed: plan.speed, memory: plan.memory }),
+            lockstep: Some(tune::Lockstep { speed: 1.0, memory: 1.0 }),
             ..timed
         })
     }

@@ -152,7 +152,7 @@ impl World {
     /// The council's tolerance. Other faults may restart all of its members at any moment, so only one
     /// of those that have ever sat on it may be without its votes at a time, and only if it has three.
     fn may_lose_disk(&mut self, id: StationId) -> bool {
-        if !self.record.has_sat(id) {
+        if self.scenario.reckless || !self.record.has_sat(id) {
             return true;
         }
         let mut damaged = std::mem::take(&mut self.damaged);

@@ -55,6 +55,8 @@ pub struct Scenario {
     pub liar: Option<(StationId, Attack)>,
     /// The faults.
     pub faults: Vec<Fault>,
+    /// Whether members may lose their disks beyond what the council is sure to survive.
+    pub reckless: bool,
     /// When the faults end.
     pub calm_at: Micros,
     /// Whether one station is lost for good, once the cluster has recovered from the faults.
@@ -93,6 +95,7 @@ impl Scenario {
             greedy: false,
             liar: None,
             faults: Vec::new(),
+            reckless: false,
             calm_at: 0,
             bereaved: false,
         }

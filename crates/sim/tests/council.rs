@@ -1,0 +1,93 @@
+//! The corners of the council's tolerance, which chance seldom finds.
+
+use relaywood_proto::{MS, Micros, SECOND, StationId};
+use relaywood_sim::{Fault, Harm, Loss, Scenario, Target, World};
+
+const CALM_AT: Micros = 40 * SECOND;
+const CUT_OFF: Harm = Harm::Partition { inward: true, outward: true };
+
+fn crash(loss: Loss) -> Harm {
+    Harm::Crash { loss, silent: false }
+}
+
+fn fault(from_ms: Micros, until_ms: Micros, stations: &[u32], harm: Harm) -> Fault {
+    let target = Target::Stations(stations.iter().copied().map(StationId).collect());
+    Fault { at: from_ms * MS, span: (until_ms - from_ms) * MS, target, harm }
+}
+
+/// A run in which every station is a member, and station 0 leads at first.
+fn council_of(members: u32, faults: Vec<Fault>) -> World {
+    let mut scenario = Scenario { faults, calm_at: CALM_AT, ..Scenario::quiet(members, 1) };
+    scenario.settings.council_size = Some(members);
+    let mut world = World::new(scenario);
+    world.run_until(SECOND).unwrap();
+    assert_eq!(world.resolve(&Target::Leader), [StationId(0)]);
+    world
+}
+
+/// Rounds are sealed by 0 and 1 alone. Then 1 forgets them, and meets 2, which never had them.
+#[test]
+fn a_member_with_an_old_disk_does_not_help_to_undo_a_seal() {
+    for absence in [CUT_OFF, crash(Loss::Unsynced)] {
+        let faults = vec![
+            fault(5_000, 10_100, &[2], absence),
+            fault(10_000, 20_000, &[0], crash(Loss::Unsynced)),
+            fault(10_000, 10_100, &[1], crash(Loss::Recent(6 * SECOND))),
+        ];
+        assert_eq!(council_of(3, faults).run().unwrap().disks_lost, 1);
+    }
+}
+
+/// As above, but 0 answers for just long enough for 1 to learn what it has forgotten.
+#[test]
+fn a_member_that_knows_its_log_is_short_votes_for_none_as_short() {
+    for answers_ms in (50..500).step_by(25) {
+        let faults = vec![
+            fault(5_000, 10_000, &[2], Harm::Pause),
+            fault(9_000, 10_000, &[2], crash(Loss::Unsynced)),
+            fault(9_900, 10_000, &[0], crash(Loss::Unsynced)),
+            fault(9_900, 10_000, &[1], crash(Loss::Recent(6 * SECOND))),
+            fault(10_000 + answers_ms, 20_000, &[0], crash(Loss::Unsynced)),
+        ];
+        council_of(3, faults).run().unwrap();
+    }
+}
+
+/// A leader that has been deposed while it was paused is the first to hear from the wiped member.
+#[test]
+fn a_deposed_leader_cannot_admit_a_member() {
+    let faults = vec![
+        fault(5_000, 10_000, &[0], Harm::Pause),
+        fault(9_900, 20_000, &[2], crash(Loss::Unsynced)),
+        fault(9_900, 9_950, &[1], crash(Loss::Recent(6 * SECOND))),
+        fault(4_999, 9_900, &[0], CUT_OFF),
+    ];
+    assert_eq!(council_of(3, faults).run().unwrap().disks_lost, 1);
+}
+
+#[test]
+fn any_minority_may_lose_its_disks_while_the_leader_lives() {
+    let mut scenario = Scenario { calm_at: CALM_AT, reckless: true, ..Scenario::quiet(7, 1) };
+    scenario.settings.council_size = Some(7);
+    scenario.faults = vec![
+        fault(10_000, 11_000, &[1, 2], crash(Loss::Everything)),
+        fault(10_000, 11_000, &[3], crash(Loss::Recent(5 * SECOND))),
+    ];
+    let tally = World::new(scenario).run().unwrap();
+    assert_eq!((tally.disks_lost, tally.elections), (3, 1));
+}
+
+#[test]
+fn a_dead_member_is_replaced_and_its_successor_counts() {
+    let mut scenario = Scenario { calm_at: 80 * SECOND, ..Scenario::quiet(5, 1) };
+    scenario.settings.council_size = Some(3);
+    let dead = crash(Loss::Unsynced);
+    scenario.faults = vec![fault(5_000, 80_000, &[1], dead), fault(45_000, 80_000, &[0], dead)];
+    let mut world = World::new(scenario);
+    world.run_until(50 * SECOND).unwrap();
+    assert!(!world.record().council().contains(&StationId(1)));
+    let round = world.record().round();
+    world.run_until(55 * SECOND).unwrap();
+    assert!(world.record().round() > round, "two of the three founders took the council with them");
+    world.run().unwrap();
+}

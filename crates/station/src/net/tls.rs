@@ -43,7 +43,10 @@ pub struct Tls {
 impl Tls {
     pub fn new(identity: &Identity, traffic: Arc<Traffic>) -> Tls {
         #[allow(deprecated, reason = "ring lacks post-quantum key exchange, as the docs say")]
-        let provider = Arc::new(ring::default_provider());
+        let mut provider = ring::default_provider();
+        // The default starts with P-384, whose cost tells when a whole branch dials at once.
+        provider.kx_groups = vec![ring::kx_group::X25519];
+        let provider = Arc::new(provider);
         let verifier = Arc::new(HoldsItsKey(provider.signature_verification_algorithms));
         let signer = ring::sign::any_eddsa_type(&PrivatePkcs8KeyDer::from(identity.pkcs8()));
         let shown = [&SPKI_PREFIX[..], &identity.public_key().0].concat();

@@ -8,8 +8,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Amendment, Digest, Entry, Excerpt, Genesis, Keys, Layout, Ledger, Mandate, Plan, Rejection,
-    Roster, Round, Seal, Settings, StationId, Terms,
+    Roster, Round, Seal, Settings, StationId, Terms, UpdateId,
 };
+
+/// The spans in a partly trusted station's account: so many at first, and then one every ten minutes.
+const LEAF_SPANS: u64 = 256;
+const MS_PER_LEAF_SPAN: u64 = 600_000;
 
 /// Where a fragment stands.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -42,6 +46,8 @@ pub struct Books {
     pub council: Vec<StationId>,
     /// Stations that the plan keeps as leaves for now.
     pub benched: BTreeSet<StationId>,
+    /// Stations whose parcels are dropped for now.
+    pub quarantined: BTreeSet<StationId>,
     /// The sponsor of each partly trusted station.
     pub sponsors: BTreeMap<StationId, Sponsor>,
     /// The terms of the rounds to come, each with the first round that it covers.
@@ -81,6 +87,7 @@ impl Chain {
             roster: Arc::new(genesis.roster.clone()),
             council: genesis.council.clone(),
             benched,
+            quarantined: BTreeSet::new(),
             terms: Vec::new(),
             marks: genesis.initial.iter().map(mark).collect(),
             ledger: Ledger::default(),
@@ -175,6 +182,27 @@ impl Chain {
         sponsor.is_some_and(|sponsor| sponsor.station == station && sponsor.after <= self.round())
     }
 
+    /// Whether the station is in quarantine.
+    pub fn is_quarantined(&self, station: StationId) -> bool {
+        self.books.quarantined.contains(&station)
+    }
+
+    /// Whether the ledger has room for `id`, in an offer that has the `earlier` entries too.
+    ///
+    /// Each gap and each incarnation takes a span for ever, so a partly trusted station gets only so
+    /// many. Beyond that it can still offer its oldest updates, which close gaps.
+    pub(crate) fn has_room_for(&self, id: UpdateId, earlier: &[Entry]) -> bool {
+        let Some(account) = self.books.ledger.account(id.origin) else { return true };
+        let elapsed_ms = self.head.as_ref().map_or(0, |seal| seal.elapsed_ms);
+        let follows = |sequence| {
+            let before = UpdateId { sequence, ..id };
+            self.books.ledger.contains(before) || earlier.iter().any(|entry| entry.id == before)
+        };
+        (account.spans.len() as u64) < LEAF_SPANS + elapsed_ms / MS_PER_LEAF_SPAN
+            || self.roster().is_trusted(id.origin)
+            || id.sequence.checked_sub(1).is_some_and(follows)
+    }
+
     /// Checks that a trusted station signed `seal`, and gives its digest.
     pub(crate) fn check_signature(
         &self,
@@ -236,6 +264,11 @@ impl Chain {
                 Amendment::Close => books.mandate.closed = true,
                 Amendment::Bench(station) => drop(books.benched.insert(*station)),
                 Amendment::Unbench(station) => drop(books.benched.remove(station)),
+                Amendment::Quarantine(station) => {
+                    books.quarantined.insert(*station);
+                    books.benched.extend(books.roster.is_trusted(*station).then_some(station));
+                }
+                Amendment::Release(station) => drop(books.quarantined.remove(station)),
                 Amendment::Sponsor { leaf, sponsor } => {
                     let sponsor = Sponsor { station: *sponsor, after: offered_up_to };
                     books.sponsors.insert(*leaf, sponsor);

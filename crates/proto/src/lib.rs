@@ -13,6 +13,7 @@
 //! | `chain`, `replica` | the books and the model, which follow from the seals alone |
 //! | `order` | the operator's changes to the roster, and the run's end |
 //! | `plan`, `uplink`, `children`, `links` | the tree: as intended, and as it is |
+//! | `guard` | budgets, offences and quarantine |
 
 mod chain;
 mod checkpoint;
@@ -20,6 +21,7 @@ mod children;
 mod council;
 mod effects;
 mod genesis;
+mod guard;
 mod ids;
 mod io;
 mod layout;

@@ -153,6 +153,8 @@ pub struct Report {
     pub deserted: Vec<(StationId, StationId)>,
     /// Partly trusted stations, each with a parent that is not its sponsor.
     pub adopted: Vec<(StationId, StationId)>,
+    /// Stations that keep breaking the rules.
+    pub accused: Vec<StationId>,
 }
 
 /// A station's account of itself, for a station that is or might become its child.
@@ -189,10 +191,12 @@ impl Report {
         self.survey.merge(&other.survey);
         unite(&mut self.deserted, &other.deserted);
         unite(&mut self.adopted, &other.adopted);
+        unite(&mut self.accused, &other.accused);
     }
 
     fn is_sane(&self) -> bool {
-        self.survey.is_sane() && self.deserted.len().max(self.adopted.len()) <= MAX_REPORTED
+        let longest = self.deserted.len().max(self.adopted.len()).max(self.accused.len());
+        self.survey.is_sane() && longest <= MAX_REPORTED
     }
 }
 
@@ -200,6 +204,11 @@ impl Message {
     /// The most bytes that an honest message takes. Check a frame's length before allocating it.
     pub fn max_len(layout: &Layout, stations: usize) -> usize {
         (1 << 20) + 24 * layout.longest() + 2048 * stations
+    }
+
+    /// The same for a partly trusted sender, whose longest message is a parcel of its own.
+    pub fn max_leaf_len(layout: &Layout) -> usize {
+        (1 << 16) + 5 * layout.longest()
     }
 
     /// The message's bytes.

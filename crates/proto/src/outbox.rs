@@ -144,8 +144,14 @@ impl Outbox {
         }
     }
 
-    /// Offers the oldest updates that are ready and that fit under the cap together.
-    pub fn offer(&mut self, round: Round, chain: &Chain, effects: &mut Effects) -> Option<Sum> {
+    /// Offers the oldest updates that are ready and that fit under the cap and the budget together.
+    pub fn offer(
+        &mut self,
+        round: Round,
+        chain: &Chain,
+        budget_steps: f64,
+        effects: &mut Effects,
+    ) -> Option<Sum> {
         let (terms, layout) = (chain.terms(round)?, chain.layout());
         let fragment = layout.fragment_of(round);
         let is_ready = |(update, state): &&mut (Update, State)| {
@@ -154,10 +160,13 @@ impl Outbox {
         let mut ready = self.waiting.iter_mut().filter(is_ready).peekable();
         ready.peek()?;
 
-        let cap = terms.cap_steps(chain.roster().size());
+        let cap = terms.cap_steps(chain.roster().size()).min(budget_steps);
         let mut total = Vector::zeros(layout.len(fragment));
         let (mut manifest, mut tried) = (Vec::new(), 0);
         for (update, state) in ready.take(MAX_OFFERED) {
+            if !chain.has_room_for(update.id, &manifest) {
+                continue;
+            }
             let verdict = terms.verdict(layout.age(update.base, round));
             if !matches!(verdict, Verdict::Refused { .. }) {
                 tried += 1;

@@ -17,6 +17,10 @@ pub enum Amendment {
     Bench(StationId),
     /// A benched station may be planned as a relay again.
     Unbench(StationId),
+    /// A repeat offender's parcels are dropped from now on. If it is trusted, it is benched too.
+    Quarantine(StationId),
+    /// A station's quarantine ends.
+    Release(StationId),
     /// A partly trusted station gets a new sponsor, once the old one's rounds have all been sealed.
     Sponsor {
         /// The partly trusted station.

@@ -44,7 +44,7 @@ impl Steward {
         self.benched_since.retain(|relay, _| benched.contains(relay));
         for &relay in benched {
             let since = *self.benched_since.entry(relay).or_insert(now);
-            if now - since > UNBENCH_AFTER && is_alive(relay) {
+            if now - since > UNBENCH_AFTER && is_alive(relay) && !tip.is_quarantined(relay) {
                 amendments.push(Amendment::Unbench(relay));
             }
         }

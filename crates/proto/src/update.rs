@@ -97,6 +97,12 @@ impl Terms {
         values.scaled(factor, seed)
     }
 
+    /// The norm, in grid steps, that an origin may spend each sweep on a fragment of `len` values:
+    /// the clip, and what rounding can add to it.
+    pub fn allowance_steps(&self, len: usize) -> f64 {
+        f64::from(self.scale.clip / self.scale.grid) + (len as f64).sqrt() / 2.0
+    }
+
     /// The greatest norm, in grid steps, of one origin's offer among `stations`. Even with the norm
     /// bound lifted, it is small enough that no sum can overflow.
     pub fn cap_steps(&self, stations: u32) -> f64 {

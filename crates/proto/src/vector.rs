@@ -1,10 +1,14 @@
 //! Integer vectors on the run's grid. Sums of them are exact in any order.
 
 use bytes::Bytes;
+use pco::standalone::{DecompressorItem, FileDecompressor};
 use pco::{ChunkConfig, DeltaSpec, ModeSpec};
 use serde::{Deserialize, Serialize};
 
 use crate::{Digest, Rejection};
+
+/// The coder cuts a long vector into equal chunks, each at least this long.
+const LEAST_CHUNK_LEN: usize = pco::DEFAULT_MAX_PAGE_N / 2;
 
 /// One fragment's worth of grid steps.
 ///
@@ -96,12 +100,29 @@ impl Packed {
         if self.0.is_empty() {
             return Ok(vector);
         }
-        match pco::standalone::simple_decompress_into(&self.0, &mut vector.0) {
-            Ok(progress) if progress.n_processed == len && progress.finished => Ok(vector),
-            _ => {
-                Err(Rejection::Malformed("a vector that does not decode to its fragment's length"))
+        let problem =
+            Rejection::Malformed("a vector that does not decode to its fragment's length");
+        self.decode_into(&mut vector.0).map(|()| vector).ok_or(problem)
+    }
+
+    /// Takes only what [`Vector::pack`] makes. The coder's other modes size their tables by what the
+    /// sender says, and a multitude of tiny chunks would take long to set up.
+    fn decode_into(&self, mut values: &mut [i32]) -> Option<()> {
+        let (file, mut rest) = FileDecompressor::new(&self.0[..]).ok()?;
+        for _ in 0..=values.len() / LEAST_CHUNK_LEN {
+            // After a chunk's type and count, zero means plain values with no deltas.
+            rest.get(4).filter(|modes| **modes == 0)?;
+            let DecompressorItem::Chunk(mut chunk) = file.chunk_decompressor(rest).ok()? else {
+                return None;
+            };
+            let (part, later) = values.split_at_mut_checked(chunk.n())?;
+            chunk.read(part).ok()?;
+            (values, rest) = (later, chunk.into_src());
+            if values.is_empty() {
+                return (rest == [0]).then_some(());
             }
         }
+        None
     }
 }
 
@@ -115,7 +136,7 @@ mod tests {
 
     #[test]
     fn packing_round_trips_and_insists_on_the_length() {
-        for len in [1, 255, 256, 1000, 1024] {
+        for len in [1, 255, 256, 1000, 1024, 262_145, 1 << 20] {
             let vector = sample(len, 5);
             assert_eq!(vector.pack().unpack(len), Ok(vector.clone()));
             assert!(vector.pack().unpack(len + 1).is_err());

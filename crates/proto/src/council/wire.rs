@@ -107,6 +107,16 @@ pub(super) fn station_of(raft_id: u64) -> Option<StationId> {
 }
 
 impl CouncilMessage {
+    /// Whether the sender leads, or asks to.
+    pub(crate) fn claims_the_lead(&self) -> bool {
+        use MessageType::*;
+        let Body::Raft(message) = &self.0 else { return false };
+        matches!(
+            message.kind(),
+            Some(MsgAppend | MsgHeartbeat | MsgRequestPreVote | MsgRequestVote)
+        )
+    }
+
     /// Appends stay in order with each other, whether or not they carry entries.
     pub(crate) fn is_bulk(&self) -> bool {
         matches!(&self.0, Body::Raft(message) if message.kind() == Some(MessageType::MsgAppend))

@@ -4,6 +4,7 @@ use rand::Rng;
 
 use super::Node;
 use crate::council::{self, Circumstances, Council};
+use crate::guard::Quarantines;
 use crate::links::BEAT;
 use crate::sealer::{Desk, MAX_WINDOW, Proposal, Sealer};
 use crate::steward::Steward;
@@ -17,6 +18,7 @@ pub(super) struct Leadership {
     steward: Steward,
     /// The operator's order, until the next seal.
     pub order: Option<Order>,
+    quarantines: Quarantines,
 }
 
 impl Node {
@@ -31,6 +33,10 @@ impl Node {
     ) -> Result<(), Rejection> {
         if !self.chain.roster().is_trusted(peer) {
             return Err(Rejection::Forbidden("council business from a partly trusted station"));
+        }
+        // If most members stop hearing a leader that they have caught out, they elect another.
+        if message.claims_the_lead() && self.conduct.has_offended(self.now, peer) {
+            return Ok(());
         }
         let seated = self.chain.books().council.contains(&peer);
         match &mut self.council {
@@ -128,6 +134,7 @@ impl Node {
                 sealer: None,
                 steward: Steward::default(),
                 order: None,
+                quarantines: Quarantines::default(),
             });
             self.effects.event(Event::Leading(term.is_some()));
             if term.is_some() {
@@ -214,7 +221,7 @@ impl Node {
 
     fn amendments(&mut self, report: &Report) -> Vec<Amendment> {
         let recent_rounds = (10 * SECOND / self.period()).max(2) as u64;
-        let (Some(Leadership { sealer: Some(sealer), steward, .. }), Some(council)) =
+        let (Some(Leadership { sealer: Some(sealer), steward, quarantines, .. }), Some(council)) =
             (&mut self.leadership, &mut self.council)
         else {
             return Vec::new();
@@ -227,6 +234,8 @@ impl Node {
                     .is_some_and(|account| tip.round().since(account.last_round) < recent_rounds)
         };
         let mut amendments = steward.review(self.now, (tip, &self.plan), report, is_alive);
+        let overtime = sealer.is_overtime(self.now, &self.genesis.settings);
+        amendments.extend(quarantines.review(self.now, tip, &report.accused, overtime));
         // Seats change one at a time, each in the books before the next is thought of.
         if tip.books().council == self.chain.books().council
             && tip.books().mandate == self.chain.books().mandate

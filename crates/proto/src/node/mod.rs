@@ -2,6 +2,7 @@
 
 mod epochs;
 mod following;
+mod guarding;
 mod leading;
 mod lockstep;
 mod offering;
@@ -26,6 +27,7 @@ use crate::children::{Children, Guest};
 use crate::council::{self, Council};
 use crate::effects::Effects;
 use crate::genesis::first_params;
+use crate::guard::{Budgets, Conduct, Request};
 use crate::links::{BEAT, Links};
 use crate::outbox::{self, Outbox};
 use crate::relay::Relay;
@@ -141,6 +143,8 @@ pub struct Node {
     links: Links,
     uplink: Uplink,
     children: Children,
+    budgets: Budgets,
+    conduct: Conduct,
 
     council: Option<Council>,
     leadership: Option<Leadership>,
@@ -207,6 +211,8 @@ impl Node {
             links: Links::default(),
             uplink: Uplink::new(me, plan.choices(chain.roster(), me)),
             children: Children::default(),
+            budgets: Budgets::default(),
+            conduct: Conduct::new(layout.fragments),
             council,
             leadership: None,
             epochs: Epochs::default(),
@@ -228,6 +234,7 @@ impl Node {
         self.effects.backlogs.insert(link, 0);
         self.announce_epoch(link);
         match link {
+            Link::In(_) if !self.admit(link, Request::Edge) => {}
             Link::In(peer) => {
                 let mut guest = Guest::default();
                 guest.heard_at = self.now;
@@ -256,7 +263,7 @@ impl Node {
     /// A message has arrived.
     pub fn handle_message(&mut self, now: Micros, link: Link, message: Message) {
         self.stir(now);
-        if !self.effects.is_open(link) {
+        if !self.effects.is_open(link) || !self.admit(link, Request::from(&message)) {
             return;
         }
         if let Link::In(peer) = link {
@@ -270,7 +277,9 @@ impl Node {
     /// Bytes have arrived that are not a message.
     pub fn handle_malformed(&mut self, now: Micros, link: Link, reason: Rejection) {
         self.stir(now);
-        self.effects.reject(link.peer(), reason);
+        if self.admit(link, Request::Message) {
+            self.reject(link.peer(), reason);
+        }
         if let Link::Out(peer) = link {
             self.uplink.shun(self.now, peer, Some("the parent sent something wrong"));
             // The edge's tallies can no longer be relied on.

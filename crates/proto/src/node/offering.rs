@@ -7,7 +7,7 @@ use crate::relay::Source;
 use crate::schedule::Recent;
 use crate::{
     Chain, Cut, Entry, FragmentId, Layout, MS, Micros, Output, Relaying, Round, SECOND, Schedule,
-    Ticket, Vector, View,
+    Terms, Ticket, Vector, View,
 };
 
 /// A station leaves its parent when this many offers in a row have missed their rounds, and the
@@ -240,9 +240,10 @@ impl Node {
         if self.genesis.settings.norm_bound.is_infinite() {
             scale.clip = f32::INFINITY;
         }
+        let allowance = Terms { scale, ..terms }.allowance_steps(self.chain.layout().len(fragment));
         // The other half of the cap is for a backlog, and for terms that tighten before the offer.
-        let cap =
-            (terms.cap_steps(self.chain.roster().size()) * f64::from(scale.grid) / 2.0) as f32;
+        let cap_steps = terms.cap_steps(self.chain.roster().size()) / 2.0;
+        let cap = cap_steps.min(allowance * f64::from(mass.max(1.0))) as f32 * scale.grid;
         Some(Cut { fragment, mass, scale, cap })
     }
 
@@ -257,7 +258,7 @@ impl Node {
         if has_taker
             && !offered
             && self.fence.is_passed(&self.chain)
-            && let Some(sum) = self.outbox.offer(round, &self.chain, &mut self.effects)
+            && let Some(sum) = self.offer_within_budget(round)
         {
             self.relay.add(round, Source::Own, sum, &self.chain.books().ledger);
         }
@@ -274,7 +275,8 @@ impl Node {
             }
         }
         let outcome = self.outbox.settle(&self.chain, manifest, &mut self.effects);
-        if outcome.sealed {
+        // In quarantine, no other parent would do better.
+        if outcome.sealed || self.chain.is_quarantined(self.me) {
             self.cadence.misses = None;
         } else if outcome.missed {
             let (count, since) = self.cadence.misses.unwrap_or((0, self.now));

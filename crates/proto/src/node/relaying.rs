@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use super::Node;
 use crate::children::SharedCoding;
+use crate::guard::Budgets;
 use crate::layout::NOMINAL_BITS;
-use crate::outbox::MAX_OFFERED;
 use crate::relay::{Source, Sum};
 use crate::sealer::MAX_WINDOW;
 use crate::{
@@ -53,24 +53,23 @@ impl Node {
     }
 
     fn hold_inward(&mut self, peer: StationId, parcel: Parcel) -> Result<bool, Rejection> {
-        if !self.chain.roster().is_trusted(peer) {
-            if parcel.manifest.len() > MAX_OFFERED
-                || parcel.manifest.iter().any(|e| e.id.origin != peer)
-            {
-                return Err(Rejection::Forbidden("a leaf that speaks for another origin"));
-            }
-            // After a restart we have forgotten which of its updates we took, as it has its offers.
-            if !self.chain.sponsors(self.me, peer) || !self.fence.is_passed(&self.chain) {
-                return Ok(false);
-            }
-        }
-        let proposed = self.sealer().is_some_and(|sealer| parcel.round <= sealer.tip().round());
-        let Some(terms) = self.chain.terms(parcel.round).filter(|_| !proposed) else {
-            return Ok(false);
-        };
+        self.check_names(peer, &parcel)?;
+        let (round, manifest) = (parcel.round, &parcel.manifest);
+        let proposed = self.sealer().is_some_and(|sealer| round <= sealer.tip().round());
+        let Some(terms) = self.chain.terms(round).filter(|_| !proposed) else { return Ok(false) };
         let sum = self.unpack(&parcel)?;
         self.check(&sum, &terms)?;
-        Ok(self.hold(peer, parcel.round, Source::Child(peer), sum))
+
+        let has_room = |at: usize| self.chain.has_room_for(manifest[at].id, &manifest[..at]);
+        // After a restart we have forgotten which of a leaf's updates we took, as it has its offers.
+        let may_take = self.chain.roster().is_trusted(peer)
+            || self.chain.sponsors(self.me, peer)
+                && self.fence.is_passed(&self.chain)
+                && (0..manifest.len()).all(has_room);
+        Ok(may_take
+            && !self.is_barred(peer)
+            && self.charge(peer, (round, &terms), &sum)
+            && self.hold(peer, round, Source::Child(peer), sum))
     }
 
     pub(super) fn on_outward_parcel(
@@ -120,9 +119,7 @@ impl Node {
         if !manifest.iter().all(follows_rule) {
             return Err(Rejection::Malformed("a verdict against the staleness rule"));
         }
-        let weighs =
-            |offer: &&[Entry]| offer.iter().any(|e| !matches!(e.verdict, Verdict::Refused { .. }));
-        let origins = manifest.chunk_by(|a, b| a.id.origin == b.id.origin).filter(weighs).count();
+        let origins = Budgets::payers(manifest).count();
         let (norm, limit) = (sum.vector.norm(), origins as f64 * terms.cap_steps(roster.size()));
         if norm > limit * (1.0 + 1e-9) {
             let grid = f64::from(terms.scale.grid);

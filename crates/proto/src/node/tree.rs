@@ -4,7 +4,7 @@ use relaywood_optim::{Sample, Survey};
 
 use super::Node;
 use crate::children::Child;
-use crate::message::MAX_DEPTH;
+use crate::message::{MAX_DEPTH, MAX_REPORTED};
 use crate::uplink::Situation;
 use crate::{
     EdgeId, Event, Link, Message, Micros, Ping, Plan, Pulse, Rejection, Report, Round, StationId,
@@ -38,6 +38,7 @@ impl Node {
             survey: Survey::of(Sample { loop_s: self.cadence.loop_s(), ..self.sample }),
             deserted: self.uplink.deserted().map(|relay| (relay, self.me)).into_iter().collect(),
             adopted: Vec::new(),
+            accused: self.conduct.accused(self.now).take(MAX_REPORTED).collect(),
         };
         for (id, child) in self.children.present(self.now) {
             report.merge(&child.report);

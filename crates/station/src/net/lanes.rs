@@ -119,7 +119,7 @@ impl Assembler {
         loop {
             let header = input.read_u16_le().await?;
             let (message, max_len) = match header & BULK {
-                0 => (&mut self.control, MAX_CONTROL_LEN),
+                0 => (&mut self.control, MAX_CONTROL_LEN.min(self.max_len)),
                 _ => (&mut self.bulk, self.max_len),
             };
             let (start, len) = (message.len(), usize::from(header & LEN_MASK));

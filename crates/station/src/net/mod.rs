@@ -99,7 +99,10 @@ impl Network {
             serial,
             queue: queue.clone(),
             inputs: self.door.inputs.clone(),
-            max_message_len: Message::max_len(chain.layout(), roster.0.len()),
+            max_message_len: match roster.is_trusted(link.peer()) {
+                true => Message::max_len(chain.layout(), roster.0.len()),
+                false => Message::max_leaf_len(chain.layout()),
+            },
             // About 4 ms of the slower link, and no more than one TLS record.
             batch_len: ((4.0 * bytes_per_ms) as usize).clamp(4_000, 16_000),
         };

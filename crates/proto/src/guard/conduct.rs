@@ -1,0 +1,124 @@
+//! What this station has seen its neighbours do. It outlives their connections.
+
+use std::collections::BTreeMap;
+
+use crate::{Micros, SECOND, StationId};
+
+/// This many offences, each soon after the last, make an accusation.
+const STRIKES: u32 = 3;
+/// An offence is forgotten after this long, and a few sweeps more, without another.
+const MEMORY: Micros = 4 * SECOND;
+const MEMORY_SWEEPS: Micros = 4;
+
+/// A partly trusted station's requests are paid for in this station's time. An honest one sends ten
+/// pings a second and a parcel a round, and a pause here can make some hundreds arrive at once.
+const MESSAGE_COST: Micros = SECOND / 100;
+const BURST: Micros = 1024 * MESSAGE_COST;
+
+/// Something that a neighbour has this station do.
+#[derive(Clone, Copy)]
+pub(crate) enum Request {
+    /// A message that is cheap to handle.
+    Message,
+    /// A parcel, of which one is due each round.
+    Parcel,
+    /// A fragment, of which each is due once on an edge.
+    Fragment,
+    /// A new connection or edge, which may be followed by a whole catch-up.
+    Edge,
+}
+
+#[derive(Default)]
+struct Neighbour {
+    offences: u32,
+    forgiven_at: Micros,
+    /// When its requests so far will have been paid for.
+    paid_at: Option<Micros>,
+}
+
+pub(crate) struct Conduct {
+    fragments: Micros,
+    neighbours: BTreeMap<StationId, Neighbour>,
+}
+
+impl Conduct {
+    pub fn new(fragments: u32) -> Conduct {
+        Conduct { fragments: fragments.into(), neighbours: BTreeMap::new() }
+    }
+
+    /// Notes something that no honest station does. `period` is the length of a round.
+    pub fn note_offence(&mut self, now: Micros, peer: StationId, period: Micros) {
+        let neighbour = self.neighbours.entry(peer).or_default();
+        let earlier = if now < neighbour.forgiven_at { neighbour.offences } else { 0 };
+        neighbour.offences = earlier.saturating_add(1);
+        neighbour.forgiven_at = now + MEMORY + MEMORY_SWEEPS * self.fragments * period;
+    }
+
+    fn offences(&self, now: Micros, peer: StationId) -> u32 {
+        let remembered = self.neighbours.get(&peer).filter(|peer| now < peer.forgiven_at);
+        remembered.map_or(0, |neighbour| neighbour.offences)
+    }
+
+    pub fn has_offended(&self, now: Micros, peer: StationId) -> bool {
+        self.offences(now, peer) > 0
+    }
+
+    pub fn accuses(&self, now: Micros, peer: StationId) -> bool {
+        self.offences(now, peer) >= STRIKES
+    }
+
+    pub fn accused(&self, now: Micros) -> impl Iterator<Item = StationId> {
+        self.neighbours.keys().copied().filter(move |peer| self.accuses(now, *peer))
+    }
+
+    /// Charges for a request, unless the neighbour has asked for too much already.
+    pub fn admit(
+        &mut self,
+        now: Micros,
+        peer: StationId,
+        request: Request,
+        period: Micros,
+    ) -> bool {
+        let cost = match request {
+            Request::Message => MESSAGE_COST,
+            Request::Parcel => MESSAGE_COST.min(period / 4),
+            Request::Fragment => (16 * MESSAGE_COST / self.fragments).max(MESSAGE_COST / 16),
+            Request::Edge => 16 * MESSAGE_COST,
+        };
+        let paid_at = self.neighbours.entry(peer).or_default().paid_at.get_or_insert(now);
+        let admitted = *paid_at - now < BURST;
+        if admitted {
+            *paid_at = now.max(*paid_at) + cost;
+        }
+        admitted
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::MS;
+
+    const PEER: StationId = StationId(7);
+    const PERIOD: Micros = 100 * MS;
+
+    #[test]
+    fn only_offences_close_together_make_an_accusation_and_it_lapses() {
+        let mut conduct = Conduct::new(1);
+        for at in [0, 10, 20, 21].map(|s| s * SECOND) {
+            conduct.note_offence(at, PEER, PERIOD);
+            assert!(!conduct.accuses(at, PEER));
+        }
+        conduct.note_offence(22 * SECOND, PEER, PERIOD);
+        assert_eq!(Vec::from_iter(conduct.accused(26 * SECOND)), [PEER]);
+        assert!(!conduct.has_offended(27 * SECOND, PEER));
+    }
+
+    #[test]
+    fn a_flood_is_cut_to_a_hundred_messages_a_second() {
+        let mut conduct = Conduct::new(1);
+        let mut admitted = |at| conduct.admit(at, PEER, Request::Message, PERIOD);
+        assert_eq!((0..5000).filter(|_| admitted(0)).count(), 1024);
+        assert_eq!((0..5000).filter(|_| admitted(SECOND)).count(), 100);
+    }
+}

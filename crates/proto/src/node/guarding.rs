@@ -1,0 +1,93 @@
+//! Holding neighbours to the rules.
+
+use super::Node;
+use crate::guard::{Budgets, Opening, Request};
+use crate::outbox::MAX_OFFERED;
+use crate::relay::Sum;
+use crate::{Link, Message, Parcel, Rejection, Round, StationId, Terms};
+
+impl Node {
+    /// Records a message that no honest station would have sent.
+    pub(super) fn reject(&mut self, peer: StationId, reason: Rejection) {
+        self.effects.reject(peer, reason);
+        self.conduct.note_offence(self.now, peer, self.period());
+    }
+
+    /// Whether to carry out a request. A partly trusted station that floods us is hung up on.
+    pub(super) fn admit(&mut self, link: Link, request: Request) -> bool {
+        let Link::In(peer) = link else { return true };
+        let admitted = self.chain.roster().is_trusted(peer)
+            || self.conduct.admit(self.now, peer, request, self.period());
+        if !admitted {
+            self.reject(peer, Rejection::Forbidden("a flood of messages or connections"));
+            self.children.guests.remove(&peer);
+            self.effects.hang_up(link);
+        }
+        admitted
+    }
+
+    /// Whether a child's parcels are checked and then dropped, however good they are.
+    pub(super) fn is_barred(&self, child: StationId) -> bool {
+        self.chain.is_quarantined(child) || self.conduct.accuses(self.now, child)
+    }
+
+    /// Checks the names in a child's parcel for an open round.
+    pub(super) fn check_names(&self, child: StationId, parcel: &Parcel) -> Result<(), Rejection> {
+        let ids = || parcel.manifest.iter().map(|entry| entry.id);
+        let is_alone = parcel.manifest.len() <= MAX_OFFERED && ids().all(|id| id.origin == child);
+        if !is_alone && !self.chain.roster().is_trusted(child) {
+            return Err(Rejection::Forbidden("a leaf that speaks for another origin"));
+        }
+        // An update is offered again only after its last round has been sealed without it.
+        let ledger = &self.chain.books().ledger;
+        if parcel.round > self.chain.round()
+            && ids().any(|id| ledger.contains(id))
+        {
+            return Err(Rejection::Forbidden("an offer of an update that is sealed already"));
+        }
+        Ok(())
+    }
+
+    /// Takes the price of a child's sum from its origins' budgets, if they can pay.
+    pub(super) fn charge(&mut self, child: StationId, round: (Round, &Terms), sum: &Sum) -> bool {
+        if self.genesis.settings.norm_bound.is_infinite() {
+            return true;
+        }
+        let trusted = self.chain.roster().is_trusted(child);
+        let opening = if trusted { Opening::Full } else { Opening::Empty };
+        let purse = self.budgets.purse(&self.chain, round, Budgets::payers(&sum.manifest), opening);
+        let norm = sum.vector.norm();
+        let affordable = norm <= purse.steps() * (1.0 + 1e-6);
+        if affordable {
+            self.budgets.spend(purse, norm);
+        }
+        affordable
+    }
+
+    /// Makes our own offer. It keeps within the budget that our parent keeps for us, so that a long
+    /// backlog drains steadily rather than be dropped.
+    pub(super) fn offer_within_budget(&mut self, round: Round) -> Option<Sum> {
+        let terms = self.chain.terms(round)?;
+        if self.genesis.settings.norm_bound.is_infinite() {
+            return self.outbox.offer(round, &self.chain, f64::INFINITY, &mut self.effects);
+        }
+        let trusted = self.chain.roster().is_trusted(self.me);
+        let opening = if trusted { Opening::Full } else { Opening::Empty };
+        let purse =
+            self.budgets.purse(&self.chain, (round, &terms), [self.me].into_iter(), opening);
+        let sum = self.outbox.offer(round, &self.chain, purse.steps(), &mut self.effects)?;
+        self.budgets.spend(purse, sum.vector.norm());
+        Some(sum)
+    }
+}
+
+impl From<&Message> for Request {
+    fn from(message: &Message) -> Request {
+        match message {
+            Message::Parcel(_) => Request::Parcel,
+            Message::Want { .. } => Request::Fragment,
+            Message::Attach { .. } => Request::Edge,
+            _ => Request::Message,
+        }
+    }
+}

@@ -5,12 +5,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use relaywood_proto::{Entry, Round, Verdict};
+use relaywood_proto::{Entry, Round, StationId, Verdict};
 use relaywood_station::record::Applied;
 
 use super::records::Offer;
 use super::{Check, Evidence};
-use crate::scenario::Kind;
+use crate::clock::SECOND_US;
+use crate::scenario::{Attack, Kind};
+
+/// A parcel is sealed or dropped well within this time.
+const IN_FLIGHT_US: u64 = 5 * SECOND_US;
 
 pub fn check(evidence: &Evidence) -> Check {
     let mut check = Check::new("checksums", "each sealed sum is the sum of the origins' offers");
@@ -18,17 +22,21 @@ pub fn check(evidence: &Evidence) -> Check {
     for offer in evidence.records.stations.iter().flat_map(|record| &record.offers) {
         offers.entry(offer.round).or_default().push(offer);
     }
-    let mut tampered = 0;
+    let (mut tampered, mut relayed) = (0, 0);
     for (round, sealed) in &evidence.records.chain {
         let offers = offers.get(round).map_or(&[][..], Vec::as_slice);
         match compare(evidence, &sealed.seal, offers) {
             Ok(()) => {}
             Err(_) if names_an_attacker(evidence, &sealed.seal, sealed.at_us) => tampered += 1,
+            Err(_) if had_a_lying_relay(evidence, sealed.at_us) => relayed += 1,
             Err(problem) => check.fail(format_args!("round {round} {problem}")),
         }
     }
-    let note = format!("{tampered} rounds that name an attacker's update do not match its record");
-    Check { note: (tampered > 0).then_some(note), ..check }
+    let note = format!(
+        "{tampered} rounds that name an attacker's update do not match the records, nor do \
+         {relayed} more from while a trusted station was flipping what it relayed"
+    );
+    Check { note: (tampered + relayed > 0).then_some(note), ..check }
 }
 
 fn compare(evidence: &Evidence, seal: &Applied, offers: &[&Offer]) -> Result<(), String> {
@@ -78,5 +86,15 @@ fn names_an_attacker(evidence: &Evidence, seal: &Applied, sealed_us: u64) -> boo
                     .is_none_or(|update| update.at_us <= attack.end_us)
             },
         )
+    })
+}
+
+/// Whether a trusted station was changing others' sums within the bound, which nothing prevents.
+fn had_a_lying_relay(evidence: &Evidence, sealed_us: u64) -> bool {
+    let is_trusted = |station: &usize| evidence.roster.is_trusted(StationId(*station as u32));
+    evidence.seen.episodes.iter().any(|episode| {
+        episode.fault.attack == Some(Attack::Flip)
+            && episode.targets.iter().any(is_trusted)
+            && (episode.start_us..episode.end_us.saturating_add(IN_FLIGHT_US)).contains(&sealed_us)
     })
 }

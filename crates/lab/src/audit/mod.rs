@@ -11,13 +11,14 @@ mod exactly_once;
 mod identical_models;
 mod norm_bound;
 mod outages;
+mod quarantine;
 mod records;
 mod repair;
 mod staleness;
 #[cfg(test)]
 mod tests;
 
-use relaywood_proto::{Digest, StationId};
+use relaywood_proto::{Digest, Roster, StationId};
 use serde::Serialize;
 
 use crate::run::Observed;
@@ -25,6 +26,7 @@ use crate::scenario::Scenario;
 pub use delivery::Bound;
 pub use exactly_once::Updates;
 use outages::Outages;
+pub use quarantine::Quarantine;
 pub use records::Records;
 pub use repair::{Effect, RoundPace};
 pub use staleness::Refusal;
@@ -39,6 +41,7 @@ pub struct Evidence<'a> {
     pub scenario: &'a Scenario,
     pub fragments: u32,
     pub norm_bound: f32,
+    pub roster: &'a Roster,
     pub founding_council: &'a [StationId],
     pub seen: &'a Observed,
     pub records: &'a Records,
@@ -90,6 +93,7 @@ pub struct Audit {
     pub bystander_step_rate: f64,
     pub max_move: f32,
     pub rejected_messages: u64,
+    pub quarantines: Vec<Quarantine>,
     pub checks: Vec<Check>,
     pub faults: Vec<Effect>,
     /// These go in a file of their own.
@@ -106,6 +110,7 @@ impl Audit {
         let (refusals, staleness) = staleness::check(evidence);
         let (max_move, norm_bound) = norm_bound::check(evidence);
         let (bystander_step_rate, bystanders) = bystanders::check(evidence);
+        let (quarantines, quarantine) = quarantine::check(evidence);
         let faults = repair::effects(evidence, &outages);
         let rejected = evidence.records.stations.iter().flat_map(|record| record.rejected.values());
         Audit {
@@ -118,6 +123,7 @@ impl Audit {
             bystander_step_rate,
             max_move,
             rejected_messages: rejected.sum(),
+            quarantines,
             checks: vec![
                 exactly_once,
                 checksums::check(evidence),
@@ -126,6 +132,7 @@ impl Audit {
                 bystanders,
                 staleness,
                 norm_bound,
+                quarantine,
                 accuracy::check(evidence),
                 stayed_up(evidence),
             ],

@@ -5,11 +5,11 @@ use std::ops::Range;
 
 use relaywood_proto::Amendment;
 
-use super::Evidence;
+use super::{Evidence, quarantine};
 use crate::faults::{Episode, OPEN};
 use crate::scenario::Kind;
 
-/// Each station's spells of being dead, paused, cut off or hostile.
+/// Each station's spells of being dead, paused, cut off, hostile, or in quarantine for that.
 #[derive(Clone)]
 pub struct Outages(pub Vec<Vec<Range<u64>>>);
 
@@ -27,6 +27,9 @@ impl Outages {
                 _ => episode.targets.clone(),
             };
             out.into_iter().for_each(|station| outages[station].push(episode.span_us()));
+        }
+        for spell in quarantine::list(evidence).into_iter().filter(|spell| spell.deserved) {
+            outages[spell.station].push(spell.span_us);
         }
         Outages(outages)
     }

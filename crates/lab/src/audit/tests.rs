@@ -89,6 +89,7 @@ impl Run {
             scenario: &Scenario::parse(&text, &[]).unwrap(),
             fragments: 1,
             norm_bound: 1.0,
+            roster: &Default::default(),
             founding_council: &[0, 1, 2].map(StationId),
             seen: &self.seen,
             records: &Records::read(STATIONS, lines).unwrap(),

@@ -99,6 +99,7 @@ impl Report {
             scenario,
             fragments,
             norm_bound,
+            roster: &genesis.roster,
             founding_council: &genesis.council,
             seen: &seen,
             records: &records,

@@ -1,5 +1,6 @@
 //! The few lines that a run ends with.
 
+use std::collections::BTreeSet;
 use std::fmt::{Display, Formatter, Result};
 
 use super::Report;
@@ -55,6 +56,17 @@ impl Report {
                 audit.delivery_in_faults_ms.p99,
                 audit.repair_ms.max,
                 100.0 * audit.bystander_step_rate
+            )?;
+        }
+        if audit.rejected_messages > 0 || !audit.quarantines.is_empty() {
+            let stations = BTreeSet::from_iter(audit.quarantines.iter().map(|spell| spell.station));
+            writeln!(
+                f,
+                "defence    {} messages rejected, {} stations quarantined, largest move {:.3} of {:.3}",
+                audit.rejected_messages,
+                stations.len(),
+                audit.max_move,
+                self.norm_bound
             )?;
         }
         writeln!(

@@ -1,5 +1,6 @@
 //! One station's process: a real station on the lab's network, with a paced trainer.
 
+mod hostile;
 mod pace;
 
 use std::os::fd::AsFd;
@@ -9,14 +10,15 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::thread;
 
-use anyhow::{Context, Result, bail, ensure};
-use relaywood_proto::Event;
+use anyhow::{Context, Result, ensure};
+use relaywood_proto::{Event, StationId};
 use relaywood_station::{Config, Identity, Station};
 use rustix::process::{Signal, set_parent_process_death_signal};
 
 use crate::control::{Briefing, Order, Reply, Standing, receive, send};
 use crate::network::Network;
 use crate::panel::{Panel, Row};
+use hostile::{Attacker, Switch};
 use pace::{PacedTrainer, Turns};
 
 /// Runs station number `me` of the lab that started this process, until the lab stops it.
@@ -29,7 +31,9 @@ pub fn run_station(me: usize) -> Result<()> {
 
     let panel = Arc::new(Panel::open(&briefing.folder.panel(), briefing.steps_per_s.len())?);
     let (sealed, seals) = sync_channel(1);
-    let station = Arc::new(Station::start(configure(&briefing, me, &panel, sealed)?)?);
+    let (mut config, attack) = (configure(&briefing, me, &panel, sealed)?, Switch::default());
+    config.tap = Some(Box::new(Attacker::new(StationId(me as u32), briefing.seed, attack.clone())));
+    let station = Arc::new(Station::start(config)?);
     let lockstep = briefing.genesis.settings.lockstep;
     let turns = lockstep.map(|_| Turns { station: station.clone(), seals });
     let training = Arc::new(AtomicBool::new(false));
@@ -42,8 +46,7 @@ pub fn run_station(me: usize) -> Result<()> {
                 training.store(on, Ordering::Relaxed);
                 thread::Thread::unpark(trainer.thread());
             }
-            Order::Attack(None) => {}
-            Order::Attack(Some(attack)) => bail!("this build has no {attack:?} attack"),
+            Order::Attack(kind) => attack.set(kind),
             Order::Report(number) => send(&lab, &Reply::Report(number, standing(&station)?))?,
             Order::Sample(number) => {
                 let weights = station.sealed_model()?.map(|(_, weights)| weights);

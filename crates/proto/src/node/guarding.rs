@@ -40,9 +40,7 @@ impl Node {
         }
         // An update is offered again only after its last round has been sealed without it.
         let ledger = &self.chain.books().ledger;
-        if parcel.round > self.chain.round()
-            && ids().any(|id| ledger.contains(id))
-        {
+        if parcel.round > self.chain.round() && ids().any(|id| ledger.contains(id)) {
             return Err(Rejection::Forbidden("an offer of an update that is sealed already"));
         }
         Ok(())

@@ -160,7 +160,7 @@ impl Outbox {
         let mut ready = self.waiting.iter_mut().filter(is_ready).peekable();
         ready.peek()?;
 
-        let cap = terms.cap_steps(chain.roster().size()).min(budget_steps);
+        let cap = terms.cap_steps(chain.roster().size());
         let mut total = Vector::zeros(layout.len(fragment));
         let (mut manifest, mut tried) = (Vec::new(), 0);
         for (update, state) in ready.take(MAX_OFFERED) {
@@ -174,8 +174,13 @@ impl Outbox {
                 let Some(Ok(values)) = values else { continue };
                 let mut with = terms.contribution(update, values, verdict);
                 with.add(&total);
-                if with.norm() > cap {
+                let norm = with.norm();
+                if norm > cap {
                     continue;
+                }
+                // Later updates wait too, or small ones would keep spending what this one needs.
+                if norm > budget_steps {
+                    break;
                 }
                 total = with;
             }

@@ -143,7 +143,8 @@ impl Sealer {
             Sum { manifest: [].into(), vector, checksum: 0 }
         });
         let fed = manifest.iter().any(|entry| !matches!(entry.verdict, Verdict::Refused { .. }));
-        if !manifest.is_empty() {
+        // A station in quarantine has updates waiting, though none is named.
+        if !manifest.is_empty() || !self.tip.books().quarantined.is_empty() {
             self.named_at = now;
         }
         if fed {

@@ -97,10 +97,17 @@ impl Terms {
         values.scaled(factor, seed)
     }
 
-    /// The norm, in grid steps, that an origin may spend each sweep on a fragment of `len` values:
-    /// the clip, and what rounding can add to it.
+    /// The greatest norm, in grid steps, of one sweep's work on a fragment of `len` values: the
+    /// clip, and what rounding adds at right angles to it.
+    pub fn clip_steps(&self, len: usize) -> f64 {
+        let clip = f64::from(self.scale.clip / self.scale.grid);
+        (clip * clip + len as f64 / 4.0).sqrt()
+    }
+
+    /// What an origin may spend each sweep. It is more than an honest one makes, so that any backlog
+    /// drains.
     pub fn allowance_steps(&self, len: usize) -> f64 {
-        f64::from(self.scale.clip / self.scale.grid) + (len as f64).sqrt() / 2.0
+        1.25 * self.clip_steps(len)
     }
 
     /// The greatest norm, in grid steps, of one origin's offer among `stations`. Even with the norm

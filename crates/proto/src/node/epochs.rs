@@ -11,6 +11,7 @@ use rand::Rng;
 
 use super::Node;
 use crate::council::{self, Council};
+use crate::guard::Budgets;
 use crate::relay::Relay;
 use crate::{Chain, Event, Excerpt, File, Link, Message, Micros, Rejection, StationId, Ticket};
 
@@ -104,6 +105,7 @@ impl Node {
         self.checkpoints.forget(self.now);
         self.replica.forget_beyond(&self.chain);
         self.relay = Relay::default();
+        self.budgets = Budgets::default();
         self.outbox.settle(&self.chain, &[], &mut self.effects);
         self.change_parent(None, "the operator founded a new council");
         for link in self.effects.backlogs.keys().copied().collect::<Vec<_>>() {

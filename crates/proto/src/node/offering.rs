@@ -240,10 +240,10 @@ impl Node {
         if self.genesis.settings.norm_bound.is_infinite() {
             scale.clip = f32::INFINITY;
         }
-        let allowance = Terms { scale, ..terms }.allowance_steps(self.chain.layout().len(fragment));
+        let clip_steps = Terms { scale, ..terms }.clip_steps(self.chain.layout().len(fragment));
         // The other half of the cap is for a backlog, and for terms that tighten before the offer.
         let cap_steps = terms.cap_steps(self.chain.roster().size()) / 2.0;
-        let cap = cap_steps.min(allowance * f64::from(mass.max(1.0))) as f32 * scale.grid;
+        let cap = cap_steps.min(clip_steps * f64::from(mass.max(1.0))) as f32 * scale.grid;
         Some(Cut { fragment, mass, scale, cap })
     }
 

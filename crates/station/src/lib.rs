@@ -9,6 +9,8 @@ mod disk;
 mod driver;
 mod error;
 mod frame;
+#[cfg(fuzzing)]
+pub mod fuzzing;
 mod identity;
 mod net;
 pub mod record;

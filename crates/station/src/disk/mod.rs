@@ -12,6 +12,8 @@ use relaywood_proto::{Digest, File, Genesis, StationId, Ticket, Write, founding_
 use tokio::sync::mpsc::UnboundedSender;
 
 use self::log::Log;
+#[cfg(fuzzing)]
+pub(crate) use self::log::scan;
 pub(crate) use self::log::{put_in_place, replace_file, sync_parent};
 use self::writer::Writer;
 pub(crate) use self::writer::{Barrier, Report};

@@ -18,6 +18,8 @@ use tokio::task::AbortHandle;
 use self::connection::{Connection, News, Queue};
 pub(crate) use self::desk::{Reply, Request, visit};
 pub(crate) use self::door::Door;
+#[cfg(fuzzing)]
+pub(crate) use self::lanes::Assembler;
 pub use self::lanes::Outgoing;
 use self::tls::Secured;
 pub(crate) use self::tls::Tls;

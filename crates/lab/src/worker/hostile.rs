@@ -58,6 +58,8 @@ impl Tap for Attacker {
             (Attack::Nan, _) => poison(chain, &mut message),
             (Attack::Flip, Message::Parcel(parcel)) if matches!(link, Link::Out(_)) => {
                 self.flip(chain, parcel);
+                // Its node's tally has the true sum. A parcel that is dropped turns tallies off.
+                out.push(Outgoing::Message(message.clone()));
             }
             (Attack::Flip, _) => alter(chain, &mut message, i32::wrapping_neg),
             (Attack::Forge, Message::Parcel(parcel)) => self.forge(chain, parcel),

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::{Micros, SECOND, StationId};
+use crate::{Link, Micros, SECOND, StationId};
 
 /// This many offences, each soon after the last, make an accusation.
 const STRIKES: u32 = 3;
@@ -47,24 +47,21 @@ impl Conduct {
     }
 
     /// Notes something that no honest station does. `period` is the length of a round.
-    pub fn note_offence(&mut self, now: Micros, peer: StationId, period: Micros) {
-        let neighbour = self.neighbours.entry(peer).or_default();
+    ///
+    /// A parent is left, and never accused: a wrong sum may come of the child's own tally.
+    pub fn note_offence(&mut self, now: Micros, link: Link, period: Micros) {
+        let neighbour = self.neighbours.entry(link.peer()).or_default();
         let earlier = if now < neighbour.forgiven_at { neighbour.offences } else { 0 };
-        neighbour.offences = earlier.saturating_add(1);
+        neighbour.offences = earlier.saturating_add(matches!(link, Link::In(_)).into());
         neighbour.forgiven_at = now + MEMORY + MEMORY_SWEEPS * self.fragments * period;
     }
 
-    fn offences(&self, now: Micros, peer: StationId) -> u32 {
-        let remembered = self.neighbours.get(&peer).filter(|peer| now < peer.forgiven_at);
-        remembered.map_or(0, |neighbour| neighbour.offences)
-    }
-
     pub fn has_offended(&self, now: Micros, peer: StationId) -> bool {
-        self.offences(now, peer) > 0
+        self.neighbours.get(&peer).is_some_and(|neighbour| now < neighbour.forgiven_at)
     }
 
     pub fn accuses(&self, now: Micros, peer: StationId) -> bool {
-        self.offences(now, peer) >= STRIKES
+        self.has_offended(now, peer) && self.neighbours[&peer].offences >= STRIKES
     }
 
     pub fn accused(&self, now: Micros) -> impl Iterator<Item = StationId> {
@@ -106,10 +103,10 @@ mod tests {
     fn only_offences_close_together_make_an_accusation_and_it_lapses() {
         let mut conduct = Conduct::new(1);
         for at in [0, 10, 20, 21].map(|s| s * SECOND) {
-            conduct.note_offence(at, PEER, PERIOD);
+            conduct.note_offence(at, Link::In(PEER), PERIOD);
             assert!(!conduct.accuses(at, PEER));
         }
-        conduct.note_offence(22 * SECOND, PEER, PERIOD);
+        conduct.note_offence(22 * SECOND, Link::In(PEER), PERIOD);
         assert_eq!(Vec::from_iter(conduct.accused(26 * SECOND)), [PEER]);
         assert!(!conduct.has_offended(27 * SECOND, PEER));
     }

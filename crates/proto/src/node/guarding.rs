@@ -3,14 +3,14 @@
 use super::Node;
 use crate::guard::{Budgets, Opening, Request};
 use crate::outbox::MAX_OFFERED;
-use crate::relay::Sum;
+use crate::relay::{Source, Sum};
 use crate::{Link, Message, Parcel, Rejection, Round, StationId, Terms};
 
 impl Node {
     /// Records a message that no honest station would have sent.
-    pub(super) fn reject(&mut self, peer: StationId, reason: Rejection) {
-        self.effects.reject(peer, reason);
-        self.conduct.note_offence(self.now, peer, self.period());
+    pub(super) fn reject(&mut self, link: Link, reason: Rejection) {
+        self.effects.reject(link.peer(), reason);
+        self.conduct.note_offence(self.now, link, self.period());
     }
 
     /// Whether to carry out a request. A partly trusted station that floods us is hung up on.
@@ -19,7 +19,7 @@ impl Node {
         let admitted = self.chain.roster().is_trusted(peer)
             || self.conduct.admit(self.now, peer, request, self.period());
         if !admitted {
-            self.reject(peer, Rejection::Forbidden("a flood of messages or connections"));
+            self.reject(link, Rejection::Forbidden("a flood of messages or connections"));
             self.children.guests.remove(&peer);
             self.effects.hang_up(link);
         }
@@ -46,20 +46,26 @@ impl Node {
         Ok(())
     }
 
-    /// Takes the price of a child's sum from its origins' budgets, if they can pay.
-    pub(super) fn charge(&mut self, child: StationId, round: (Round, &Terms), sum: &Sum) -> bool {
+    /// Holds a child's sum, if its origins can pay for it.
+    pub(super) fn hold_at_a_price(
+        &mut self,
+        child: StationId,
+        round: (Round, &Terms),
+        sum: Sum,
+    ) -> bool {
         if self.genesis.settings.norm_bound.is_infinite() {
-            return true;
+            return self.hold(child, round.0, Source::Child(child), sum);
         }
         let trusted = self.chain.roster().is_trusted(child);
         let opening = if trusted { Opening::Full } else { Opening::Empty };
         let purse = self.budgets.purse(&self.chain, round, Budgets::payers(&sum.manifest), opening);
         let norm = sum.vector.norm();
         let affordable = norm <= purse.steps() * (1.0 + 1e-6);
-        if affordable {
+        let held = affordable && self.hold(child, round.0, Source::Child(child), sum);
+        if held {
             self.budgets.spend(purse, norm);
         }
-        affordable
+        held
     }
 
     /// Makes our own offer. It keeps within the budget that our parent keeps for us, so that a long

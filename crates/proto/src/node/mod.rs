@@ -278,7 +278,7 @@ impl Node {
     pub fn handle_malformed(&mut self, now: Micros, link: Link, reason: Rejection) {
         self.stir(now);
         if self.admit(link, Request::Message) {
-            self.reject(link.peer(), reason);
+            self.reject(link, reason);
         }
         if let Link::Out(peer) = link {
             self.uplink.shun(self.now, peer, Some("the parent sent something wrong"));

@@ -66,10 +66,7 @@ impl Node {
             || self.chain.sponsors(self.me, peer)
                 && self.fence.is_passed(&self.chain)
                 && (0..manifest.len()).all(has_room);
-        Ok(may_take
-            && !self.is_barred(peer)
-            && self.charge(peer, (round, &terms), &sum)
-            && self.hold(peer, round, Source::Child(peer), sum))
+        Ok(may_take && !self.is_barred(peer) && self.hold_at_a_price(peer, (round, &terms), sum))
     }
 
     pub(super) fn on_outward_parcel(
@@ -131,7 +128,7 @@ impl Node {
         Ok(())
     }
 
-    fn hold(&mut self, from: StationId, round: Round, source: Source, sum: Sum) -> bool {
+    pub(super) fn hold(&mut self, from: StationId, round: Round, source: Source, sum: Sum) -> bool {
         let manifest = sum.manifest.clone();
         let held = self.relay.add(round, source, sum, &self.chain.books().ledger);
         if held {

@@ -138,7 +138,6 @@ impl Cluster {
             .stdin(OwnedFd::from(theirs))
             .stdout(Stdio::null())
             .stderr(log)
-            .process_group(0)
             .spawn()?;
         let process = Process { child, socket: Arc::new(ours), paused: false };
         let (socket, pid, heard) =

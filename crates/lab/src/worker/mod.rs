@@ -13,7 +13,7 @@ use std::thread;
 use anyhow::{Context, Result, ensure};
 use relaywood_proto::{Event, StationId};
 use relaywood_station::{Config, Identity, Station};
-use rustix::process::{Signal, set_parent_process_death_signal};
+use rustix::process::{Signal, set_parent_process_death_signal, setsid};
 
 use crate::control::{Briefing, Order, Reply, Standing, receive, send};
 use crate::network::Network;
@@ -25,6 +25,9 @@ use pace::{PacedTrainer, Turns};
 pub fn run_station(me: usize) -> Result<()> {
     // The kernel then kills this process when the lab dies, even if it is paused.
     set_parent_process_death_signal(Some(Signal::KILL))?;
+    // Ctrl-C is for the lab alone. And Linux shares the processors out by session, so that in the
+    // lab's session a thousand stations would get no more of a busy machine than one compiler.
+    setsid().context("only `relaywood lab run` starts stations")?;
     let lab = UnixStream::from(std::io::stdin().as_fd().try_clone_to_owned()?);
     let briefing: Briefing = receive(&lab).context("only `relaywood lab run` starts stations")?;
     ensure!(std::os::unix::process::parent_id() == briefing.lab_pid, "the lab has gone");

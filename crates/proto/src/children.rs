@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use crate::census::Reader;
 use crate::effects::Effects;
 use crate::relay::Open;
 use crate::replica::{Replica, Sealed};
@@ -37,6 +38,7 @@ pub(crate) struct Child {
     pub report: Report,
     /// In a synchronous run, the last round that its branch is done with.
     pub delivered: Round,
+    pub reader: Reader,
     /// The next seal to send.
     next: Round,
     /// A parcel that we did not hold is in the child's tally and not in ours, so up to its round
@@ -80,6 +82,7 @@ impl Child {
             edge,
             report: Report::default(),
             delivered: Round(0),
+            reader: Reader::default(),
             next: round + 1,
             untallied_through: Round(0),
             behind: BTreeMap::new(),
@@ -140,7 +143,11 @@ impl Child {
 impl Children {
     /// The child at the far end of this edge, if the edge is still the current one.
     pub fn on_edge(&mut self, id: StationId, edge: EdgeId) -> Option<&mut Child> {
-        self.guests.get_mut(&id)?.child.as_mut().filter(|child| child.edge == edge)
+        self.get_mut(id).filter(|child| child.edge == edge)
+    }
+
+    pub fn get_mut(&mut self, id: StationId) -> Option<&mut Child> {
+        self.guests.get_mut(&id)?.child.as_mut()
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (StationId, &Child)> {

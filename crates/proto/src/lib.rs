@@ -14,7 +14,9 @@
 //! | `order` | the operator's changes to the roster, and the run's end |
 //! | `plan`, `uplink`, `children`, `links` | the tree: as intended, and as it is |
 //! | `guard` | budgets, offences and quarantine |
+//! | `census` | how every station is doing, for operators |
 
+mod census;
 mod chain;
 mod checkpoint;
 mod children;
@@ -45,6 +47,9 @@ mod uplink;
 mod vector;
 mod view;
 
+pub use census::{
+    Bulletin, CensusMessage, Condition, Curve, Percentiles, Repair, Stopwatch, Timing, Vitals,
+};
 pub use chain::{Books, Chain, Mark, Sponsor};
 pub use checkpoint::{saved_chain, saved_params};
 pub use council::CouncilMessage;
@@ -58,7 +63,7 @@ pub use layout::Layout;
 pub use ledger::{Account, Ledger, Span};
 pub use manifest::PackedManifest;
 pub use message::{EdgeId, Lane, Message, Parcel, Ping, Pulse, Remainder, Report};
-pub use node::{Node, NodeConfig, StartError, Status, founding_writes};
+pub use node::{Node, NodeConfig, Sighting, StartError, Status, founding_writes};
 pub use order::{Change, Excerpt, Mandate, Order, OrderError, Warrant};
 pub use plan::{Choice, Plan};
 pub use roster::{Roster, Station, Trust};

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::council::CouncilMessage;
 use crate::{
-    Books, Entry, Excerpt, FragmentId, Layout, Micros, Packed, Rejection, Round, Schedule, Seal,
-    StationId,
+    Books, CensusMessage, Entry, Excerpt, FragmentId, Layout, Micros, Packed, Rejection, Round,
+    Schedule, Seal, StationId,
 };
 
 /// The most relays or leaves that one report names.
@@ -98,6 +98,8 @@ pub enum Message {
     Epoch(u32),
     /// The answer to a station of an earlier epoch.
     Refounded(Box<Excerpt>),
+    /// Between a child and its parent: how stations are doing.
+    Census(CensusMessage),
 }
 
 /// A round, a manifest and one summed vector.
@@ -228,7 +230,7 @@ impl Message {
     pub fn lane(&self) -> Lane {
         match self {
             Message::Ping(_) | Message::Pulse(_) | Message::Attach { .. } => Lane::Control,
-            Message::Want { .. } | Message::Epoch(_) => Lane::Control,
+            Message::Want { .. } | Message::Epoch(_) | Message::Census(_) => Lane::Control,
             Message::Council(message) if !message.is_bulk() => Lane::Control,
             _ => Lane::Bulk,
         }
@@ -248,6 +250,7 @@ impl Message {
                     && pulse.horizon.is_none_or(|(_, age)| age >= 0 && time(age))
                     && pulse.schedule.is_none_or(|s| time(s.at) && s.is_sane())
             }
+            Message::Census(census) => census.is_sane(),
             Message::Parcel(parcel) => time(parcel.sent_at),
             _ => true,
         }

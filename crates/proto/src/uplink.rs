@@ -15,6 +15,8 @@ const KEPT_WARM: usize = 2;
 const SHUN: Micros = 5 * SECOND;
 /// After searching for this long, a station takes parents that it would otherwise pass over.
 const DESPERATE: Micros = SECOND;
+/// The one reason to move that is no sign of trouble.
+pub(crate) const BETTER_PLACE: &str = "a better place in the plan was free";
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Parent {
@@ -288,7 +290,7 @@ impl Uplink {
                     ("seals came too slowly", true)
                 }
                 None | Some(Trouble::Stalled) if better && healthy && *lead >= -2 => {
-                    ("a better place in the plan was free", false)
+                    (BETTER_PLACE, false)
                 }
                 _ => continue,
             };

@@ -90,6 +90,11 @@ impl World {
         self.hosts[id.index()].process.as_ref().map(|process| &process.node)
     }
 
+    /// Has somebody look at a station's overview. Returns whether it has heard of all the others.
+    pub fn look(&mut self, id: StationId) -> bool {
+        self.hosts[id.index()].process.as_mut().is_some_and(|process| process.node.watch())
+    }
+
     /// Every station that is running.
     pub fn nodes(&self) -> impl Iterator<Item = (StationId, &Node)> {
         self.ids().filter_map(|id| Some((id, self.node(id)?)))

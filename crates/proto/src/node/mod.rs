@@ -1,5 +1,6 @@
 //! One station's protocol. This file holds its state and its interface; the others hold its jobs.
 
+mod counting;
 mod epochs;
 mod following;
 mod guarding;
@@ -18,10 +19,12 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 use relaywood_optim::{Params, Sample};
 use serde::{Deserialize, Serialize};
 
+pub use self::counting::Sighting;
 use self::epochs::Epochs;
 use self::leading::Leadership;
 use self::lockstep::Barrier;
 use self::offering::{Cadence, Fence};
+use crate::census::Census;
 use crate::checkpoint::{self, Checkpoints};
 use crate::children::{Children, Guest};
 use crate::council::{self, Council};
@@ -145,6 +148,7 @@ pub struct Node {
     children: Children,
     budgets: Budgets,
     conduct: Conduct,
+    census: Census,
 
     council: Option<Council>,
     leadership: Option<Leadership>,
@@ -213,6 +217,7 @@ impl Node {
             children: Children::default(),
             budgets: Budgets::default(),
             conduct: Conduct::new(layout.fragments),
+            census: Census::default(),
             council,
             leadership: None,
             epochs: Epochs::default(),
@@ -324,6 +329,7 @@ impl Node {
             (Link::Out(_), Message::Image { fragment, tensors, .. }) => {
                 self.on_image(fragment, &tensors)
             }
+            (_, Message::Census(message)) => self.on_census(link, message),
             (_, Message::Council(message)) => self.on_council(link.peer(), message),
             _ => Err(Rejection::Forbidden("a message that does not go in that direction")),
         }
@@ -372,7 +378,11 @@ impl Node {
         while self.effects.outputs.is_empty() && std::mem::take(&mut self.stirred) {
             self.advance();
         }
-        self.effects.outputs.pop_front()
+        let output = self.effects.outputs.pop_front();
+        if let Some(Output::Event(event)) = &output {
+            self.census.note_event(self.now, self.me, event);
+        }
+        output
     }
 
     /// When [`handle_timeout`](Self::handle_timeout) is next wanted.
@@ -384,6 +394,7 @@ impl Node {
     fn advance(&mut self) {
         self.effects.wake_at = self.now + BEAT;
         self.advance_council();
+        self.advance_census();
         self.advance_tree();
         self.advance_offers();
         self.advance_sealing();

@@ -84,6 +84,7 @@ impl Node {
             _ => guest.child = None,
         }
         self.send_pulse(peer, Some(ping.sent_at));
+        self.send_census_outward(peer);
         Ok(())
     }
 
@@ -158,5 +159,8 @@ impl Node {
         let due = parent.filter(|parent| self.links.ping_is_due(self.now, parent.station));
         let tie = due.map(|parent| (parent.station, (parent.edge, self.report())));
         self.links.advance(self.now, &mut self.effects, tie);
+        if let Some(parent) = due {
+            self.send_census_inward(parent.station);
+        }
     }
 }

@@ -1,0 +1,111 @@
+//! The newest notes of each station, in the order in which they arrived.
+
+use std::collections::BTreeMap;
+
+use super::notes::{Note, Passed};
+use crate::{MS, Micros, StationId};
+
+/// Where a note came from. It is never sent back there.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Source {
+    Own,
+    Child(StationId),
+    Parent,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Kind {
+    Vitals,
+    Repair,
+}
+
+struct Pinned {
+    station: StationId,
+    made_at: Micros,
+    source: Source,
+    note: Note,
+}
+
+/// A place in the order of arrival. A neighbour has been sent everything before its cursor.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Cursor(u64);
+
+/// It holds one note of each kind for each station, so a slow neighbour skips old news instead of
+/// queueing it.
+#[derive(Default)]
+pub(crate) struct Board {
+    notes: BTreeMap<Cursor, Pinned>,
+    places: BTreeMap<(StationId, Kind), Cursor>,
+    end: Cursor,
+}
+
+impl Board {
+    /// Keeps a note, unless a newer one has come by another path.
+    pub fn pin(&mut self, now: Micros, source: Source, Passed { station, age_ms, note }: Passed) {
+        let kind = if matches!(note, Note::Vitals(_)) { Kind::Vitals } else { Kind::Repair };
+        let made_at = now - Micros::from(age_ms) * MS;
+        if self.get(station, kind).is_some_and(|(held_at, _)| held_at > made_at) {
+            return;
+        }
+        if let Some(old) = self.places.insert((station, kind), self.end) {
+            self.notes.remove(&old);
+        }
+        self.notes.insert(self.end, Pinned { station, made_at, source, note });
+        self.end.0 += 1;
+    }
+
+    /// A station's note, and when it was made.
+    pub fn get(&self, station: StationId, kind: Kind) -> Option<(Micros, &Note)> {
+        let pinned = &self.notes[self.places.get(&(station, kind))?];
+        Some((pinned.made_at, &pinned.note))
+    }
+
+    /// Up to `limit` notes from `cursor` on, other than those from `neighbour`.
+    pub fn take(
+        &self,
+        now: Micros,
+        cursor: &mut Cursor,
+        neighbour: Source,
+        limit: usize,
+    ) -> Vec<Passed> {
+        let mut news = self.notes.range(*cursor..).filter(|(_, note)| note.source != neighbour);
+        let pass = |(_, pinned): (_, &Pinned)| Passed {
+            station: pinned.station,
+            age_ms: super::millis(now - pinned.made_at),
+            note: pinned.note.clone(),
+        };
+        let taken = news.by_ref().take(limit).map(pass).collect();
+        *cursor = news.next().map_or(self.end, |(next, _)| *next);
+        taken
+    }
+
+    pub fn is_at_end(&self, cursor: Cursor) -> bool {
+        cursor == self.end
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Repair;
+
+    fn passed(station: u32, age_ms: u32, silence_ms: u32) -> Passed {
+        let repair = Repair { from: StationId(0), to: None, reason: String::new(), silence_ms };
+        Passed { station: StationId(station), age_ms, note: Note::Repair(repair) }
+    }
+
+    #[test]
+    fn a_neighbour_gets_only_the_newest_of_what_it_did_not_send() {
+        let (mut board, mut cursor, child) = (Board::default(), Cursor(0), StationId(7));
+        board.pin(0, Source::Parent, passed(1, 50, 1));
+        board.pin(0, Source::Parent, passed(2, 0, 2));
+        board.pin(0, Source::Child(child), passed(3, 0, 3));
+        board.pin(0, Source::Parent, passed(1, 10, 4));
+        board.pin(0, Source::Parent, passed(1, 90, 5));
+        let mut take = || board.take(5 * MS, &mut cursor, Source::Child(child), 1);
+        assert_eq!(
+            [take(), take(), take()],
+            [vec![passed(2, 5, 2)], vec![passed(1, 15, 4)], vec![]]
+        );
+    }
+}

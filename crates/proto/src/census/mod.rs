@@ -1,0 +1,185 @@
+//! The census: how any station can say how all of them are doing. See `docs/monitoring.md`.
+//!
+//! Now and then each station makes a *note* of some twenty bytes about itself. Notes travel inward, and
+//! the leader sums them up in a *bulletin*, which goes to everyone. The notes themselves go outward
+//! only towards stations where somebody is looking. All of it leaves together with pings and pulses,
+//! so it wakes nobody.
+
+mod board;
+mod curve;
+mod diary;
+mod notes;
+
+use std::collections::VecDeque;
+
+pub(crate) use self::board::Source;
+use self::board::{Board, Cursor, Kind};
+pub use self::curve::Curve;
+use self::diary::Diary;
+pub use self::diary::{Stopwatch, Timing};
+pub use self::notes::{Bulletin, CensusMessage, Condition, Percentiles, Repair, Vitals};
+pub(crate) use self::notes::{Note, Passed};
+use crate::ids::{micros, seconds};
+use crate::links::BEAT;
+use crate::{Books, Event, MS, Micros, SECOND, StationId};
+
+/// About the size of a station's vitals on the wire.
+const NOTE_BITS: f32 = 160.0;
+/// The share of the leader's link that everyone's notes may take.
+const USUAL_SHARE: f32 = 0.005;
+/// The share of any link that they may take, on their way to somebody who is looking.
+const BURST_SHARE: f32 = 0.05;
+const MIN_PERIOD: Micros = SECOND;
+/// How long notes keep coming after somebody last looked.
+const LEASE: Micros = 10 * SECOND;
+const MAX_BULLETINS: usize = 180;
+
+pub(crate) fn millis(span: Micros) -> u32 {
+    (span / MS).clamp(0, u32::MAX.into()) as u32
+}
+
+/// The time between one station's notes. Any member may lead, and anyone may look.
+pub(crate) fn period(Books { roster, council, .. }: &Books) -> Micros {
+    let share = |id| if council.contains(&id) { USUAL_SHARE } else { BURST_SHARE / 2.0 };
+    let rooms_mbit = roster.iter().map(|(id, station)| share(id) * station.link_mbit);
+    let all_mbit = roster.0.len() as f32 * NOTE_BITS / 1e6;
+    micros((all_mbit / rooms_mbit.fold(f32::INFINITY, f32::min)).min(600.0)).max(MIN_PERIOD)
+}
+
+/// How many notes may leave with one ping or pulse.
+pub(crate) fn batch(link_mbit: f32) -> usize {
+    ((BURST_SHARE * link_mbit * 1e6 * seconds(BEAT) / NOTE_BITS) as usize).clamp(4, 1000)
+}
+
+/// What one child has asked for, and has been sent.
+#[derive(Default)]
+pub(crate) struct Reader {
+    pub watching: bool,
+    pub wants_curve: bool,
+    cursor: Cursor,
+    told_complete: bool,
+    has_curve: bool,
+    /// The number of the last bulletin that it has no need of.
+    bulletin: Option<u64>,
+}
+
+/// One station's part in the census.
+#[derive(Default)]
+pub(crate) struct Census {
+    board: Board,
+    pub diary: Diary,
+    pub period: Micros,
+    pub next_note_at: Micros,
+    /// When this station last took the lead.
+    pub leading_since: Micros,
+    inward: Cursor,
+    viewer_until: Micros,
+    /// Whether the parent has been told that this branch is watching.
+    subscribed: bool,
+    /// Whether the parent has sent all its notes since then.
+    pub complete: bool,
+    pub bulletins: VecDeque<(Micros, Bulletin)>,
+    bulletin_count: u64,
+    pub curve: Curve,
+    has_past: bool,
+}
+
+impl Census {
+    pub fn note_event(&mut self, now: Micros, me: StationId, event: &Event) {
+        if let Some(repair) = self.diary.note(now, event) {
+            self.pin_own(now, me, Note::Repair(repair));
+        }
+        match event {
+            // A fresh note also tells the new parent whether this branch is watching.
+            Event::Parent { .. } => self.next_note_at = now,
+            Event::Leading(true) => (self.leading_since, self.has_past) = (now, true),
+            _ => {}
+        }
+    }
+
+    pub fn pin_own(&mut self, now: Micros, me: StationId, note: Note) {
+        self.pin(now, Source::Own, Passed { station: me, age_ms: 0, note });
+    }
+
+    pub fn pin(&mut self, now: Micros, source: Source, passed: Passed) {
+        self.board.pin(now, source, passed);
+    }
+
+    /// A station's latest vitals, and when it measured them.
+    pub fn vitals(&self, station: StationId) -> Option<(Micros, Vitals)> {
+        let (at, Note::Vitals(vitals)) = self.board.get(station, Kind::Vitals)? else {
+            return None;
+        };
+        Some((at, *vitals))
+    }
+
+    /// A station's latest repair, and when it ended.
+    pub fn repair(&self, station: StationId) -> Option<(Micros, &Repair)> {
+        let (at, Note::Repair(repair)) = self.board.get(station, Kind::Repair)? else {
+            return None;
+        };
+        Some((at, repair))
+    }
+
+    pub fn post(&mut self, now: Micros, bulletin: Bulletin) {
+        if bulletin.steps_per_s > 0.0 {
+            self.curve.push(bulletin.elapsed_ms as f32 / 1e3, bulletin.loss);
+        }
+        if self.bulletins.len() == MAX_BULLETINS {
+            self.bulletins.pop_front();
+        }
+        self.bulletins.push_back((now, bulletin));
+        self.bulletin_count += 1;
+    }
+
+    pub fn learn_past(&mut self, curve: &Curve) {
+        self.curve.prepend(curve);
+        self.has_past = true;
+    }
+
+    pub fn watch(&mut self, now: Micros) {
+        self.viewer_until = now + LEASE;
+    }
+
+    /// Takes the parent's word on whether it has sent everything.
+    pub fn hear_complete(&mut self, complete: bool) {
+        self.complete |= complete && self.subscribed;
+    }
+
+    /// What should go to the parent with this ping.
+    pub fn inward(&mut self, now: Micros, watched: bool, batch: usize) -> Option<CensusMessage> {
+        let watching = watched || now < self.viewer_until;
+        let changed = std::mem::replace(&mut self.subscribed, watching) != watching;
+        self.complete &= watching;
+        let notes = self.board.take(now, &mut self.inward, Source::Parent, batch);
+        let is_news = changed || !notes.is_empty();
+        is_news.then_some(CensusMessage::Inward { watching, wants_curve: !self.has_past, notes })
+    }
+
+    /// What should go to a child with this pulse. The head of a tree knows all that there is to know.
+    pub fn outward(
+        &self,
+        now: Micros,
+        (child, reader): (StationId, &mut Reader),
+        is_head: bool,
+        batch: usize,
+    ) -> Option<CensusMessage> {
+        let mut notes = Vec::new();
+        if reader.watching {
+            notes = self.board.take(now, &mut reader.cursor, Source::Child(child), batch);
+        }
+        let complete =
+            reader.watching && (is_head || self.complete) && self.board.is_at_end(reader.cursor);
+        let completed = complete && !reader.told_complete;
+        reader.told_complete = complete;
+
+        let is_new =
+            reader.bulletin.replace(self.bulletin_count).is_some_and(|n| n < self.bulletin_count);
+        let bulletin = self.bulletins.back().filter(|_| is_new).map(|(_, latest)| latest.clone());
+        let curve = self.has_past && reader.wants_curve && !reader.has_curve;
+        reader.has_curve |= curve;
+        let curve = curve.then(|| self.curve.clone());
+        let is_news = completed || !notes.is_empty() || bulletin.is_some() || curve.is_some();
+        is_news.then_some(CensusMessage::Outward { complete, notes, bulletin, curve })
+    }
+}

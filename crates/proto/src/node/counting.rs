@@ -1,0 +1,196 @@
+//! This station's part in the census, and what it can tell an operator as a result.
+
+use super::Node;
+use crate::census::{self, Note, Source, millis};
+use crate::ids::micros;
+use crate::links::BEAT;
+use crate::{
+    Bulletin, CensusMessage, Condition, Curve, Link, Message, Micros, Rejection, Repair, SECOND,
+    StationId, Vitals,
+};
+
+/// What the census says of one station.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Sighting {
+    /// How it is doing.
+    pub condition: Condition,
+    /// The parent that the plan gives it, or none if that is the leader.
+    pub planned_parent: Option<StationId>,
+    /// Its latest vitals, and when it measured them.
+    pub vitals: Option<(Micros, Vitals)>,
+    /// Its latest repair, and when that ended.
+    pub repair: Option<(Micros, Repair)>,
+}
+
+impl Node {
+    /// Somebody is looking: have every station's notes sent here for the next few seconds. Returns
+    /// whether they have arrived. Until they have, stations outside this branch may seem silent.
+    pub fn watch(&mut self) -> bool {
+        self.census.watch(self.now);
+        self.census.complete || self.path().0.len() == 1
+    }
+
+    /// What is known here of a station. It is current for this branch, and for all the others only
+    /// while somebody [watches](Self::watch).
+    pub fn sighting(&self, station: StationId) -> Sighting {
+        Sighting {
+            condition: self.condition_of(station),
+            planned_parent: self.plan.parent(station),
+            vitals: self.census.vitals(station),
+            repair: self.census.repair(station).map(|(at, repair)| (at, repair.clone())),
+        }
+    }
+
+    /// The last few minutes' bulletins, oldest first, each with when it arrived.
+    pub fn bulletins(&self) -> impl DoubleEndedIterator<Item = &(Micros, Bulletin)> {
+        self.census.bulletins.iter()
+    }
+
+    /// The loss since the run began.
+    pub fn curve(&self) -> &Curve {
+        &self.census.curve
+    }
+
+    /// When the newest seal arrived, or the station started.
+    pub fn sealed_at(&self) -> Micros {
+        self.applied_at
+    }
+
+    /// The station at the head of this one's path: the leader, if the path is rooted.
+    pub fn head(&self) -> StationId {
+        self.path().0[0]
+    }
+
+    /// How old a note or a bulletin must be to mean that its sender is silent.
+    pub fn silence(&self) -> Micros {
+        let hops = Micros::from(self.genesis.settings.min_diameter.max(10));
+        3 * self.census.period + hops * BEAT
+    }
+
+    fn condition_of(&self, station: StationId) -> Condition {
+        match self.census.vitals(station) {
+            _ if self.chain.books().quarantined.contains(&station) => Condition::Quarantined,
+            Some((at, vitals)) if self.now - at < self.silence() => vitals.condition,
+            _ => Condition::Silent,
+        }
+    }
+
+    fn batch_for(&self, peer: StationId) -> usize {
+        let roster = self.chain.roster();
+        census::batch(roster.link_mbit(self.me).min(roster.link_mbit(peer)))
+    }
+
+    /// Makes this station's note when it is due, and the bulletin if it leads.
+    pub(super) fn advance_census(&mut self) {
+        if self.now < self.census.next_note_at {
+            return;
+        }
+        let period = census::period(self.chain.books());
+        (self.census.period, self.census.next_note_at) = (period, self.now + period);
+        let vitals = self.measure_vitals();
+        self.census.pin_own(self.now, self.me, Note::Vitals(vitals));
+
+        // A new leader has yet to hear from the other branches.
+        if self.leadership.is_some() && self.now - self.census.leading_since > 2 * period {
+            let stations = self.chain.roster().iter().map(|(id, _)| {
+                (self.condition_of(id), self.census.vitals(id).map(|(_, vitals)| vitals))
+            });
+            let elapsed_ms = self.chain.head().map_or(0, |seal| seal.elapsed_ms);
+            self.census.post(self.now, Bulletin::of(elapsed_ms, stations));
+        }
+    }
+
+    fn measure_vitals(&mut self) -> Vitals {
+        let (worst, fragments) = (self.census.diary.read_worst(), self.chain.layout().fragments);
+        let open = self.schedule().map(|schedule| schedule.first_open(self.now));
+        let lag_rounds = open.map_or(0, |open| open.since(self.chain.round() + 1));
+        let narrow = |count: u64| u32::try_from(count).unwrap_or(u32::MAX);
+        let mut vitals = Vitals {
+            condition: Condition::Well,
+            parent: self.uplink.parent().map(|parent| parent.station),
+            lag_rounds: narrow(lag_rounds),
+            waiting: self.outbox.len() as u32,
+            staleness: narrow(worst.age_rounds) / fragments,
+            delivery_ms: worst.delivery_ms,
+            step_ms: (self.sample.step_s * 1e3).ceil() as u32,
+            loss: Some(self.sample.loss).filter(|loss| loss.is_finite()).unwrap_or(0.0),
+            rejected: self.census.diary.rejected,
+        };
+        vitals.condition = self.own_condition(&vitals);
+        vitals
+    }
+
+    fn own_condition(&self, vitals: &Vitals) -> Condition {
+        let fragments = self.chain.layout().fragments;
+        let bound = self.chain.latest_terms().map_or(u32::MAX, |terms| terms.staleness_bound);
+        let usual_ms = self.bulletins().next_back().map_or(0, |(_, all)| all.delivery_ms[0]);
+        let straggles = usual_ms > 0 && vitals.delivery_ms / 3 > usual_ms.max(millis(SECOND) / 3);
+        let step = micros(self.sample.step_s.clamp(0.0, 86_400.0));
+        let patience = 3 * (step + self.period() * Micros::from(fragments)) + 2 * SECOND;
+        if !self.path().1 {
+            Condition::CutOff
+        } else if !self.replica.is_whole(&self.chain) {
+            Condition::CatchingUp
+        } else if vitals.lag_rounds / fragments > bound {
+            Condition::Slow
+        } else if self.census.diary.accepted_at.is_none_or(|at| self.now - at > patience) {
+            Condition::Idle
+        } else if straggles || vitals.staleness > bound {
+            Condition::Slow
+        } else {
+            Condition::Well
+        }
+    }
+
+    pub(super) fn send_census_inward(&mut self, parent: StationId) {
+        let watched = self.children.present(self.now).any(|(_, child)| child.reader.watching);
+        if let Some(message) = self.census.inward(self.now, watched, self.batch_for(parent)) {
+            self.effects.send(Link::Out(parent), Message::Census(message));
+        }
+    }
+
+    pub(super) fn send_census_outward(&mut self, peer: StationId) {
+        let watching = self.children.get_mut(peer).is_some_and(|child| child.reader.watching);
+        let is_head = watching && self.path().0.len() == 1;
+        let batch = if watching { self.batch_for(peer) } else { 0 };
+        let Some(child) = self.children.get_mut(peer) else { return };
+        if let Some(message) =
+            self.census.outward(self.now, (peer, &mut child.reader), is_head, batch)
+        {
+            self.effects.send(Link::In(peer), Message::Census(message));
+        }
+    }
+
+    pub(super) fn on_census(
+        &mut self,
+        link: Link,
+        message: CensusMessage,
+    ) -> Result<(), Rejection> {
+        let (source, notes) = match (link, message) {
+            (Link::In(peer), CensusMessage::Inward { watching, wants_curve, notes }) => {
+                if !self.chain.roster().is_trusted(peer) && notes.iter().any(|n| n.station != peer)
+                {
+                    return Err(Rejection::Forbidden("a leaf that reports for others"));
+                }
+                let Some(child) = self.children.get_mut(peer) else { return Ok(()) };
+                (child.reader.watching, child.reader.wants_curve) = (watching, wants_curve);
+                (Source::Child(peer), notes)
+            }
+            (Link::Out(peer), CensusMessage::Outward { complete, notes, bulletin, curve }) => {
+                if self.uplink.parent().is_none_or(|parent| parent.station != peer) {
+                    return Ok(());
+                }
+                self.census.hear_complete(complete);
+                curve.inspect(|curve| self.census.learn_past(curve));
+                bulletin.into_iter().for_each(|bulletin| self.census.post(self.now, bulletin));
+                (Source::Parent, notes)
+            }
+            _ => return Err(Rejection::Forbidden("a message that does not go in that direction")),
+        };
+        let known = self.chain.roster().0.len();
+        for passed in notes.into_iter().filter(|passed| passed.station.index() < known) {
+            self.census.pin(self.now, source, passed);
+        }
+        Ok(())
+    }
+}

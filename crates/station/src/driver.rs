@@ -9,6 +9,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 
 use crate::disk::{Disk, Report, State};
+use crate::monitor::Logger;
 use crate::net::{Door, Input, Network, Tls};
 use crate::record::Recorder;
 use crate::station::Shared;
@@ -25,6 +26,7 @@ pub struct Driver {
     disk: Disk,
     reports: mpsc::UnboundedReceiver<Report>,
     recorder: Recorder,
+    logger: Logger,
     observer: Option<Observer>,
     /// Events and writes that wait until the record has been written.
     events: Vec<Event>,
@@ -69,6 +71,7 @@ impl Driver {
         Ok(Driver {
             disk: state.into_disk(&config.genesis, recorder.barrier(), report_sender)?,
             network: Network::new(door, me, config.tap),
+            logger: Logger::default(),
             observer: config.observer,
             events: Vec::new(),
             writes: Vec::new(),
@@ -182,6 +185,7 @@ impl Driver {
         self.set_trouble("record", recorded.err().map(|error| error.to_string()));
         for event in self.events.drain(..) {
             publish(&self.shared, &event);
+            self.logger.note(&self.shared, &event);
             if let Some(observer) = &mut self.observer {
                 observer(&event);
             }

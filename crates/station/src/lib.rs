@@ -2,7 +2,7 @@
 //!
 //! A [`Station`] drives the node on a thread of its own, and hands out a [`Trainer`] that never waits
 //! for the network. Three more threads write to the disk, so that no fsync holds up a message.
-//! What the station does goes into its [`record`].
+//! What the station does goes into its [`record`], and its [`monitor`] shows how the run is going.
 
 pub mod deploy;
 mod disk;
@@ -12,6 +12,7 @@ mod frame;
 #[cfg(fuzzing)]
 pub mod fuzzing;
 mod identity;
+pub mod monitor;
 mod net;
 pub mod record;
 mod station;

@@ -16,6 +16,7 @@ use tokio::sync::Notify;
 
 use crate::disk::State;
 use crate::driver::Driver;
+use crate::monitor::{Monitor, Monitoring};
 use crate::net::Traffic;
 use crate::trainer::Work;
 use crate::{Error, Identity, Result, Tap, Tcp, Trainer, Transport};
@@ -42,6 +43,8 @@ pub struct Config {
     pub excerpt: Option<Excerpt>,
     /// Where to listen, if not at the address that the roster gives.
     pub listen: Option<String>,
+    /// Whether to serve the live page, the metrics and the health check.
+    pub monitor: Monitoring,
     /// What carries the bytes.
     pub transport: Arc<dyn Transport>,
     /// A hand on everything that is sent.
@@ -70,6 +73,7 @@ impl Config {
             weights: None,
             excerpt: None,
             listen: None,
+            monitor: Monitoring::Off,
             transport: Arc::new(Tcp),
             tap: None,
             record_vectors: false,
@@ -152,6 +156,23 @@ impl Shared {
     pub fn check_running(&self) -> Result<()> {
         if self.stopped.load(Ordering::Acquire) { Err(Error::Stopped) } else { Ok(()) }
     }
+
+    pub fn status(&self) -> Result<Status> {
+        self.check_running()?;
+        let node = self.node.lock().status();
+        let (counts, traffic) = (self.counts.lock(), &self.traffic);
+        let failure = counts.turned_away.as_ref().or(counts.unreachable.as_ref());
+        Ok(Status {
+            sent_bytes: traffic.sent_bytes.load(Ordering::Relaxed),
+            received_bytes: traffic.received_bytes.load(Ordering::Relaxed),
+            steps: counts.steps,
+            accepted: counts.accepted,
+            rejected: counts.rejected,
+            trouble: counts.trouble.clone(),
+            join_failure: failure.filter(|_| !node.rooted && !node.leading).cloned(),
+            node,
+        })
+    }
 }
 
 /// A running station. Dropping it stops it.
@@ -159,6 +180,7 @@ pub struct Station {
     id: StationId,
     shared: Arc<Shared>,
     thread: Mutex<Option<JoinHandle<Result<()>>>>,
+    monitor: Mutex<Option<Monitor>>,
 }
 
 impl Station {
@@ -181,12 +203,13 @@ impl Station {
             stopped: AtomicBool::new(false),
         });
 
+        let monitor = Mutex::new(Monitor::start(&mut config, id, &shared)?);
         let (ready, is_ready) = mpsc::sync_channel(1);
         let ending = Ending(shared.clone());
         let run = move || run_driver(config, id, state, ending.share(), ready);
         let thread = thread::Builder::new().name("station".to_owned()).spawn(run);
         let thread = Mutex::new(Some(thread.map_err(Error::Threads)?));
-        let station = Station { id, shared, thread };
+        let station = Station { id, shared, thread, monitor };
         match is_ready.recv() {
             Ok(()) => Ok(station),
             Err(_) => Err(station.stop().err().unwrap_or(Error::Stopped)),
@@ -227,19 +250,12 @@ impl Station {
 
     /// How the station is doing.
     pub fn status(&self) -> Result<Status> {
-        let node = self.inspect(Node::status)?;
-        let (counts, traffic) = (self.shared.counts.lock(), &self.shared.traffic);
-        let failure = counts.turned_away.as_ref().or(counts.unreachable.as_ref());
-        Ok(Status {
-            sent_bytes: traffic.sent_bytes.load(Ordering::Relaxed),
-            received_bytes: traffic.received_bytes.load(Ordering::Relaxed),
-            steps: counts.steps,
-            accepted: counts.accepted,
-            rejected: counts.rejected,
-            trouble: counts.trouble.clone(),
-            join_failure: failure.filter(|_| !node.rooted && !node.leading).cloned(),
-            node,
-        })
+        self.shared.status()
+    }
+
+    /// Where its [monitor](crate::monitor) is, if it has one.
+    pub fn monitor_url(&self) -> Option<String> {
+        self.monitor.lock().as_ref().map(|monitor| monitor.url.clone())
     }
 
     /// The newest sealed round, and the weights as of it. None while a fragment is catching up.
@@ -267,6 +283,7 @@ impl Station {
 
     /// Writes a checkpoint, waits for the disk, and ends the station's threads.
     pub fn stop(&self) -> Result<()> {
+        self.monitor.lock().take();
         self.shared.stop.notify_one();
         let mut thread = self.thread.lock();
         thread.take().map_or(Ok(()), |thread| thread.join().unwrap_or(Err(Error::Stopped)))

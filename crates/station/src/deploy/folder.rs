@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::invitation::{self, Invitation};
 use super::{Architecture, Card, read_toml, write_toml};
 use crate::disk::{self, create_folder};
+use crate::monitor::Monitoring;
 use crate::{Config, Error, Identity, Result, Station, prepare_state};
 
 /// After the close, time for a station that was between parents to find one.
@@ -23,6 +24,8 @@ const LONGEST_FAREWELL: Duration = Duration::from_secs(3600);
 pub struct Local {
     /// Where to listen. The default is the port on the roster, on all of the machine's addresses.
     pub listen: Option<String>,
+    /// Where to serve the monitor, or `off`. The default is on loopback.
+    pub monitor: Option<String>,
 }
 
 /// What [`Folder::export`] wrote.
@@ -127,6 +130,11 @@ impl Folder {
         config.excerpt.clone_from(&self.invitation.excerpt);
         let card = Card::load(&self.path.join("card.toml"))?;
         config.listen = local.listen.or(card.address.as_deref().map(on_all_addresses));
+        config.monitor = match local.monitor {
+            None => Monitoring::Loopback,
+            Some(word) if word == "off" => Monitoring::Off,
+            Some(address) => Monitoring::At(address),
+        };
 
         let weights = Invitation::weights_in(&self.path);
         if !self.has_checkpoint() && weights.exists() {

@@ -3,7 +3,7 @@
 use relaywood_proto::{Entry, StationId, Verdict};
 use serde_json::{Map, Value, json};
 
-use super::{Applied, Fact, Line, Logged};
+use super::{Applied, Fact, Line, Logged, refusal_reason};
 
 impl Line {
     /// The line as one JSON object, given the station whose record it is in.
@@ -88,9 +88,8 @@ fn applied(seal: &Applied) -> Value {
     for key in ["full", "down_weighted", "refused"] {
         fields[key] = verdicts[key].take();
     }
-    let limit = seal.terms.map_or(0, |terms| terms.refuse_after);
     for refusal in fields["refused"].as_array_mut().into_iter().flatten() {
-        refusal["reason"] = json!(format!("older than the limit of {limit} sweeps"));
+        refusal["reason"] = json!(refusal_reason(seal.terms));
     }
     fields
 }

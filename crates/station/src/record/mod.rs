@@ -3,6 +3,7 @@
 //! The record's folder has one file for each start of the station. The station never reads them.
 
 mod json;
+mod query;
 mod reader;
 mod recorder;
 
@@ -15,6 +16,7 @@ use relaywood_proto::{
 };
 use serde::{Deserialize, Serialize};
 
+pub use self::query::{Coverage, Life, each_verdict, has_accepted, refusal_reason, saved_books};
 pub use self::reader::Reader;
 pub(crate) use self::recorder::Recorder;
 use crate::{Error, Result};

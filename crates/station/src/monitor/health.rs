@@ -1,0 +1,33 @@
+//! Whether this station is doing its job.
+
+use relaywood_proto::SECOND;
+
+use super::Desk;
+
+/// Seals may be this many rounds late, and this long, before that is worth telling anyone.
+const LATE_ROUNDS: i64 = 5;
+const LATE: i64 = 5 * SECOND;
+
+impl Desk {
+    /// What is wrong with this station, if anything is.
+    pub(super) fn ailment(&self) -> Option<String> {
+        let status = match self.shared.status() {
+            Ok(status) => status,
+            Err(error) => return Some(error.to_string()),
+        };
+        let silence = self.shared.now() - self.shared.node.lock().sealed_at();
+        let node = status.node;
+        if status.trouble.is_some() {
+            status.trouble
+        } else if !node.rooted {
+            let detail = status.join_failure.map_or(String::new(), |why| format!(": {why}"));
+            Some(format!("there is no path to a leader{detail}"))
+        } else if !node.whole {
+            Some("the model is still being fetched".to_owned())
+        } else if silence > LATE + LATE_ROUNDS * node.period {
+            Some(format!("no round has been sealed here for {} s", silence / SECOND))
+        } else {
+            None
+        }
+    }
+}

@@ -1,0 +1,139 @@
+//! What a station shows its operators: a live page, an overview as JSON, metrics and its health.
+//! See `docs/monitoring.md`.
+//!
+//! All of it is read-only. It is served from a thread of its own, which holds the node only to copy
+//! figures out.
+
+mod health;
+mod log;
+mod metrics;
+mod overview;
+mod refusals;
+mod server;
+mod survey;
+
+use std::net::TcpListener;
+use std::path::Path;
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+
+use parking_lot::Mutex;
+use relaywood_proto::{Event, Genesis, StationId};
+use tokio::sync::oneshot;
+
+pub(crate) use self::log::Logger;
+use self::metrics::Meters;
+pub use self::overview::{Overview, Refusals, Repairs, Row, Spread, Summary, Verdicts};
+use self::refusals::RecentRefusals;
+use crate::station::Shared;
+use crate::{Config, Error, Result};
+
+/// Where a station's monitor listens unless it is told otherwise, or the port is taken.
+pub const USUAL_ADDRESS: &str = "127.0.0.1:7480";
+/// The file in the state folder that says where the monitor is, while the station runs.
+pub const ADDRESS_FILE: &str = "monitor";
+
+/// Whether a station serves its monitor, and where.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub enum Monitoring {
+    /// It does not. The station still takes part in the census.
+    #[default]
+    Off,
+    /// At [`USUAL_ADDRESS`], or on any free loopback port if that one is taken.
+    Loopback,
+    /// At exactly this address. There is no login, so anyone who can reach it can look.
+    At(String),
+}
+
+/// What the monitor's answers are made from.
+struct Desk {
+    me: StationId,
+    genesis: Arc<Genesis>,
+    shared: Arc<Shared>,
+    meters: Meters,
+    refusals: Mutex<RecentRefusals>,
+}
+
+impl Desk {
+    fn note(&self, event: &Event) {
+        let now = self.shared.now();
+        self.meters.note(now, event);
+        if let Event::Applied { seal, manifest, .. } = event {
+            self.refusals.lock().note(now, seal, manifest);
+        }
+    }
+}
+
+/// A running monitor. Dropping it frees its port.
+pub(crate) struct Monitor {
+    pub url: String,
+    running: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
+    address_file: std::path::PathBuf,
+}
+
+impl Monitor {
+    /// Starts the monitor if `config` asks for one, and has it see the station's events.
+    pub fn start(config: &mut Config, me: StationId, shared: &Arc<Shared>) -> Result<Option<Self>> {
+        let address_file = config.state.join(ADDRESS_FILE);
+        // One left by a process that was killed may name a port that is now another station's.
+        std::fs::remove_file(&address_file).ok();
+        let Some(listener) = listen(&config.monitor)? else { return Ok(None) };
+        let url = publish(&listener, &address_file)?;
+        let desk = Arc::new(Desk {
+            me,
+            genesis: config.genesis.clone(),
+            shared: shared.clone(),
+            meters: Meters::new(config.genesis.settings.layout.fragments),
+            refusals: Mutex::default(),
+        });
+        let (mut observer, ours) = (config.observer.take(), desk.clone());
+        config.observer = Some(Box::new(move |event| {
+            ours.note(event);
+            observer.iter_mut().for_each(|observer| observer(event));
+        }));
+
+        let (stop, stopped) = oneshot::channel();
+        let serve = move || {
+            if let Err(error) = server::serve(listener, desk, stopped) {
+                tracing::error!(%error, "the monitor has stopped");
+            }
+        };
+        let thread = thread::Builder::new().name("monitor".to_owned()).spawn(serve);
+        Ok(Some(Monitor {
+            url,
+            running: Some((stop, thread.map_err(Error::Threads)?)),
+            address_file,
+        }))
+    }
+}
+
+impl Drop for Monitor {
+    fn drop(&mut self) {
+        std::fs::remove_file(&self.address_file).ok();
+        if let Some((stop, thread)) = self.running.take() {
+            drop(stop);
+            thread.join().ok();
+        }
+    }
+}
+
+fn listen(monitoring: &Monitoring) -> Result<Option<TcpListener>> {
+    let bind = |address: &str| {
+        TcpListener::bind(address).map_err(|cause| Error::Listen { address: address.into(), cause })
+    };
+    match monitoring {
+        Monitoring::Off => Ok(None),
+        Monitoring::Loopback => bind(USUAL_ADDRESS).or_else(|_| bind("127.0.0.1:0")).map(Some),
+        Monitoring::At(address) => bind(address).map(Some),
+    }
+}
+
+/// Leaves the listener's URL where `relaywood status` looks for it.
+fn publish(listener: &TcpListener, file: &Path) -> Result<String> {
+    let url = format!("http://{}", listener.local_addr().map_err(Error::Threads)?);
+    // A full disk is just when the monitor is wanted, so it starts even without this file.
+    if let Err(error) = std::fs::write(file, &url) {
+        tracing::warn!(%error, "cannot write {}", file.display());
+    }
+    Ok(url)
+}

@@ -1,0 +1,122 @@
+//! Making the [`Overview`] from what the node knows.
+
+use relaywood_proto::{
+    Account, Books, Bulletin, MS, Micros, Percentiles, Repair, SECOND, Sighting, StationId,
+};
+
+use super::{Desk, Overview, Repairs, Row, Spread, Summary, Verdicts};
+use crate::Result;
+
+/// Repairs further apart than this had different causes, even if they left the same parent.
+const SAME_CAUSE_S: f64 = 3.0;
+
+/// To the millisecond, which keeps the JSON short.
+pub(super) fn seconds(span: Micros) -> f64 {
+    (span.max(0) / MS) as f64 / (SECOND / MS) as f64
+}
+
+impl Desk {
+    pub(super) fn overview(&self) -> Result<Overview> {
+        self.shared.check_running()?;
+        let mut node = self.shared.node.lock();
+        let (now, complete) = (self.shared.now(), node.watch());
+        let (status, head, chain) = (node.status(), node.head(), node.chain().clone());
+        let sightings: Vec<_> =
+            chain.roster().iter().map(|(id, _)| (id, node.sighting(id))).collect();
+        let recent = node.bulletins().map(|(at, bulletin)| summary(now - at, bulletin)).collect();
+        let curve = node.curve().points().to_vec();
+        drop(node);
+
+        let stations: Vec<_> =
+            sightings.iter().map(|(id, sighting)| row(now, chain.books(), *id, sighting)).collect();
+        let repairs =
+            sightings.into_iter().filter_map(|(id, sighting)| Some((id, sighting.repair?)));
+        let ids = (0..chain.roster().0.len() as u32).map(StationId);
+        let terms = chain.latest_terms();
+        Ok(Overview {
+            run: self.genesis.name.clone(),
+            station: self.me,
+            ailment: self.ailment(),
+            complete,
+            leader: status.rooted.then_some(head),
+            round: status.round,
+            round_ms: 1e3 * seconds(status.period),
+            elapsed_s: chain.head().map_or(0.0, |seal| seal.elapsed_ms as f64 / 1e3),
+            planned_s: self.genesis.settings.planned_s,
+            staleness_bound: terms.map(|terms| terms.staleness_bound),
+            refuse_after: terms.map(|terms| terms.refuse_after),
+            updates: Verdicts::of(ids.filter_map(|id| chain.books().ledger.account(id))),
+            curve,
+            recent,
+            stations,
+            repairs: gather(now, repairs.collect()),
+            refusals: self.refusals.lock().list(now),
+        })
+    }
+}
+
+impl Verdicts {
+    /// The totals of some origins' accounts.
+    pub fn of<'a>(accounts: impl IntoIterator<Item = &'a Account>) -> Verdicts {
+        let mut total = Verdicts::default();
+        for account in accounts {
+            let sealed: u64 = account.spans.iter().map(|s| u64::from(s.last - s.first) + 1).sum();
+            let (down_weighted, refused) = (account.down_weighted.into(), account.refused.into());
+            total.full += sealed.saturating_sub(down_weighted).saturating_sub(refused);
+            total.down_weighted += down_weighted;
+            total.refused += refused;
+        }
+        total
+    }
+}
+
+fn summary(ago: Micros, bulletin: &Bulletin) -> Summary {
+    let spread = |[p50, p99, max]: Percentiles| Spread { p50, p99, max };
+    Summary {
+        ago_s: seconds(ago),
+        loss: bulletin.loss,
+        steps_per_s: bulletin.steps_per_s,
+        staleness: spread(bulletin.staleness),
+        delivery_ms: spread(bulletin.delivery_ms),
+    }
+}
+
+fn row(now: Micros, books: &Books, id: StationId, sighting: &Sighting) -> Row {
+    let station = &books.roster.0[id.index()];
+    Row {
+        id,
+        name: station.name.clone(),
+        region: station.region,
+        link_mbit: station.link_mbit,
+        trusted: books.roster.is_trusted(id),
+        council: books.council.contains(&id),
+        condition: sighting.condition,
+        planned_parent: sighting.planned_parent,
+        updates: Verdicts::of(books.ledger.account(id)),
+        heard_s: sighting.vitals.map(|(at, _)| seconds(now - at)),
+        vitals: sighting.vitals.map(|(_, vitals)| vitals),
+    }
+}
+
+/// Makes one line of all the children that a relay's failure moved.
+fn gather(now: Micros, mut repairs: Vec<(StationId, (Micros, Repair))>) -> Vec<Repairs> {
+    repairs.sort_by_key(|(_, (at, _))| -at);
+    let mut lines: Vec<Repairs> = Vec::new();
+    for (station, (at, Repair { from, to, reason, silence_ms })) in repairs {
+        let ago_s = seconds(now - at);
+        let mut close = lines.iter_mut().rev().take_while(|line| ago_s - line.ago_s < SAME_CAUSE_S);
+        match close.find(|line| line.from == from) {
+            Some(line) => {
+                line.stations.push(station);
+                line.to.extend(to.filter(|to| !line.to.contains(to)));
+                line.silence_ms = line.silence_ms.max(silence_ms);
+            }
+            None => {
+                let (stations, to) = (vec![station], Vec::from_iter(to));
+                lines.push(Repairs { ago_s, from, reason, stations, to, silence_ms });
+            }
+        }
+    }
+    lines.iter_mut().for_each(|line| line.stations.sort());
+    lines
+}

@@ -1,0 +1,153 @@
+//! Asking a station's folder what became of updates. The station may be running, or not.
+
+use std::ops::RangeInclusive;
+use std::path::Path;
+
+use relaywood_proto::{Account, Entry, Excerpt, File, Round, Terms, UpdateId};
+use serde::Serialize;
+
+use super::{Applied, Fact, Reader};
+use crate::{Error, Result, disk};
+
+/// Why a round with these terms refused an update.
+pub fn refusal_reason(terms: Option<Terms>) -> String {
+    format!("older than the limit of {} sweeps", terms.map_or(0, |terms| terms.refuse_after))
+}
+
+/// What a search of a record came across, besides the verdicts that it was looking for.
+#[derive(Debug, Default)]
+pub struct Coverage {
+    /// The start of each round's digest, or zero if the record does not have that round.
+    seals: Vec<u64>,
+    /// The places where the record is damaged.
+    pub damage: Vec<Error>,
+}
+
+impl Coverage {
+    /// Whether the seal is new to the search. A restart applies some seals a second time.
+    fn admit(&mut self, seal: &Applied) -> bool {
+        let mark =
+            seal.seal.0.iter().take(8).fold(0, |mark, byte| mark << 8 | u64::from(*byte)) | 1;
+        let place = seal.round.0 as usize;
+        self.seals.resize(self.seals.len().max(place + 1), 0);
+        std::mem::replace(&mut self.seals[place], mark) != mark
+    }
+
+    /// The newest round in the record.
+    pub fn last_round(&self) -> Round {
+        Round(self.seals.len().saturating_sub(1) as u64)
+    }
+
+    /// The rounds before that which the record lacks, because its station was away.
+    pub fn skipped(&self) -> Vec<RangeInclusive<u64>> {
+        let (mut skipped, mut first) = (Vec::new(), 1);
+        for run in self.seals.get(1..).unwrap_or_default().chunk_by(|a, b| (*a == 0) == (*b == 0)) {
+            skipped.extend((run[0] == 0).then_some(first..=first + run.len() as u64 - 1));
+            first += run.len() as u64;
+        }
+        skipped
+    }
+}
+
+/// Shows `visit` every verdict in a record once, with its seal and the time at which that was applied.
+pub fn each_verdict<E: From<Error>>(
+    record: &Path,
+    mut visit: impl FnMut(u64, &Applied, &Entry) -> Result<(), E>,
+) -> Result<Coverage, E> {
+    let mut coverage = Coverage::default();
+    for line in Reader::open(record)? {
+        match line.map(|line| (line.at_us, line.fact)) {
+            Ok((at_us, Fact::Applied(seal))) if coverage.admit(&seal) => {
+                seal.manifest.iter().try_for_each(|entry| visit(at_us, &seal, entry))?;
+            }
+            Ok(_) => {}
+            Err(error) => coverage.damage.push(error),
+        }
+    }
+    Ok(coverage)
+}
+
+/// Whether the record's own station accepted this update.
+pub fn has_accepted(record: &Path, id: UpdateId) -> Result<bool> {
+    let mut facts = Reader::open(record)?.flatten().map(|line| line.fact);
+    Ok(facts.any(|fact| matches!(fact, Fact::Accepted(own) | Fact::Recovered(own) if own.id == id)))
+}
+
+/// The books in a station's latest checkpoint, if it has made one. They cover the whole run.
+pub fn saved_books(state: &Path, record: &Path) -> Result<Option<Excerpt>> {
+    let start = Reader::open(record)?.flatten().find_map(|line| match line.fact {
+        Fact::Start { station, run, .. } => Some((run, station)),
+        _ => None,
+    });
+    let Some((run, station)) = start else { return Ok(None) };
+    let records = disk::peek(state, run, station, File::Books)?;
+    let decode = |record: &bytes::Bytes| postcard::from_bytes(record);
+    records.first().map(decode).transpose().map_err(|error| Error::bad_file(state, error))
+}
+
+/// What the ledger holds from one start of an origin.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Life {
+    /// The incarnation, in hexadecimal.
+    pub incarnation: String,
+    /// The highest sequence number that has been sealed.
+    pub last_sequence: u32,
+    /// The `[first, last]` ranges below that which have not. They are waiting in the origin's log, or
+    /// went with its disk.
+    pub gaps: Vec<[u32; 2]>,
+}
+
+impl Life {
+    /// An origin's incarnations. The one that was last heard of comes last.
+    pub fn all_in(account: &Account) -> Vec<Life> {
+        let mut incarnations = Vec::new();
+        for span in &account.spans {
+            incarnations.retain(|known| *known != span.incarnation);
+            incarnations.push(span.incarnation);
+        }
+        let life = |incarnation| {
+            let mut spans: Vec<_> =
+                account.spans.iter().filter(|span| span.incarnation == incarnation).collect();
+            spans.sort_by_key(|span| span.first);
+            let (mut gaps, mut last_sequence) = (Vec::new(), None);
+            for span in spans {
+                let expected = last_sequence.replace(span.last).map_or(0, |last| last + 1);
+                gaps.extend((span.first > expected).then(|| [expected, span.first - 1]));
+            }
+            let last_sequence = last_sequence.unwrap_or(0);
+            Life { incarnation: format!("{:08x}", incarnation.0), last_sequence, gaps }
+        };
+        incarnations.into_iter().map(life).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use relaywood_proto::{Incarnation, Ledger, StationId, Verdict};
+
+    use super::*;
+
+    #[test]
+    fn an_ended_incarnation_shows_its_last_sequence_and_its_gaps() {
+        let (origin, mut ledger) = (StationId(0), Ledger::default());
+        for (incarnation, sequence) in [(0xa, 7), (0xa, 2), (0xa, 3), (0xb, 0)] {
+            let id = UpdateId { origin, incarnation: Incarnation(incarnation), sequence };
+            ledger.record(Round(1), Entry { id, verdict: Verdict::Full });
+        }
+        let life = |name: &str, last_sequence, gaps| Life {
+            incarnation: name.into(),
+            last_sequence,
+            gaps,
+        };
+        assert_eq!(
+            Life::all_in(ledger.account(origin).unwrap()),
+            [life("0000000a", 7, vec![[0, 1], [4, 6]]), life("0000000b", 0, vec![])]
+        );
+    }
+
+    #[test]
+    fn rounds_that_the_record_lacks_are_named() {
+        let coverage = Coverage { seals: vec![0, 0, 5, 5, 0, 0, 5], damage: Vec::new() };
+        assert_eq!((coverage.skipped(), coverage.last_round()), (vec![1..=1, 4..=5], Round(6)));
+    }
+}

@@ -32,6 +32,9 @@ pub enum Command {
         /// Run the gossip baseline even if it will take long
         #[arg(long)]
         gossip: bool,
+        /// The stations that serve the live page and metrics [default: a leaf that no fault names]
+        #[arg(long, value_name = "N", value_delimiter = ',')]
+        monitor: Vec<usize>,
     },
     /// Print every station's own record of a run, as JSON lines
     History {
@@ -68,9 +71,23 @@ impl ScenarioArgs {
 impl Command {
     pub fn run(self) -> Result<ExitCode> {
         match self {
-            Command::Run { scenario, out, with_vectors, with_heard, no_baseline, gossip } => {
-                let options =
-                    Options { out, with_vectors, with_heard, baseline: !no_baseline, gossip };
+            Command::Run {
+                scenario,
+                out,
+                with_vectors,
+                with_heard,
+                no_baseline,
+                gossip,
+                monitor,
+            } => {
+                let options = Options {
+                    out,
+                    with_vectors,
+                    with_heard,
+                    baseline: !no_baseline,
+                    gossip,
+                    monitors: monitor,
+                };
                 let report = relaywood_lab::run(&scenario.load()?, &options)?;
                 println!("{report}\nreport     {}", options.out.join("report.html").display());
                 return Ok(ExitCode::from(u8::from(!report.passed())));

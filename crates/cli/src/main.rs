@@ -2,16 +2,28 @@
 
 mod builtin;
 mod lab;
+mod ledger;
+mod logging;
 mod operator;
+mod output;
 mod station;
+mod status;
 
 use std::process::ExitCode;
 
-use clap::Parser;
+use clap::{Parser, Subcommand};
 
 /// Train one model on many uneven, unreliable machines, with no central server.
 #[derive(Parser)]
 #[command(name = "relaywood", version)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    logging: logging::Logging,
+}
+
+#[derive(Subcommand)]
 enum Command {
     /// Run and audit a whole cluster on this machine
     #[command(subcommand)]
@@ -20,13 +32,23 @@ enum Command {
     Station(station::Command),
     #[command(flatten)]
     Operator(operator::Command),
+    /// Show how the run is going, as any running station sees it
+    ///
+    /// The exit status is 0 if that station is well, 1 if it is not, and 2 if it does not answer.
+    Status(status::Status),
+    /// Show what became of updates, by station, update, round or verdict
+    Ledger(ledger::Ledger),
 }
 
 fn main() -> ExitCode {
-    let outcome = match Command::parse() {
+    let Arguments { command, logging } = Arguments::parse();
+    logging.start();
+    let outcome = match command {
         Command::Lab(command) => command.run(),
         Command::Station(command) => command.run(),
         Command::Operator(command) => command.run(),
+        Command::Status(command) => command.run(),
+        Command::Ledger(command) => command.run(),
     };
     outcome.unwrap_or_else(|error| {
         eprintln!("error: {}", format!("{error:#}").trim_end());

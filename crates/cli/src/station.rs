@@ -49,6 +49,9 @@ pub struct Enrol {
     /// Where it listens [default: the address's port, on every interface]
     #[arg(long, value_name = "HOST:PORT", requires = "address")]
     listen: Option<String>,
+    /// Where it serves its live page and metrics, or `off` [default: 127.0.0.1:7480, or a free port]
+    #[arg(long, value_name = "HOST:PORT")]
+    monitor: Option<String>,
     /// The speed of its link, in the slower direction
     #[arg(long, default_value_t = 100.0)]
     link_mbit: f32,
@@ -68,9 +71,9 @@ pub struct Run {
 impl Command {
     pub fn run(self) -> Result<ExitCode> {
         match self {
-            Command::Enrol(Enrol { folder, name, region, address, listen, link_mbit }) => {
+            Command::Enrol(Enrol { folder, name, region, address, listen, monitor, link_mbit }) => {
                 let card = Card { name, key: [0; 32], region, address, link_mbit };
-                let card = Folder::enrol(&folder, card, &Local { listen })?;
+                let card = Folder::enrol(&folder, card, &Local { listen, monitor })?;
                 println!("Send {} to the operator. It holds nothing secret.", card.display());
             }
             Command::Run(run) => run.run()?,
@@ -101,6 +104,7 @@ impl Run {
         let is_interrupted = || interrupted.load(Ordering::Relaxed);
         let station = Station::start(folder.config()?)?;
         println!("Station {} of run '{}' has started.", station.id(), folder.genesis().name);
+        station.monitor_url().inspect(|url| println!("Its live page is at {url}"));
 
         let (mut trainer, mut progress) = (station.trainer(), Progress::new());
         while !is_interrupted() {
@@ -153,7 +157,7 @@ impl Progress {
         let now = Instant::now();
         if let Some(failure) = &status.join_failure {
             if now >= *self.failing_since.get_or_insert(now) + COMPLAIN_AFTER {
-                eprintln!("Not joined, and still trying: {failure}");
+                tracing::warn!("Not joined, and still trying: {failure}");
                 self.failing_since = Some(now + PROGRESS_EVERY);
             }
             return;

@@ -43,6 +43,8 @@ pub struct Briefing {
     pub rtt_ms: [f64; 2],
     pub with_vectors: bool,
     pub with_heard: bool,
+    /// The stations that serve a monitor.
+    pub monitors: Vec<usize>,
 }
 
 /// From the lab.

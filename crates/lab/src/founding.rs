@@ -3,7 +3,7 @@
 use std::net::TcpListener;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use relaywood_proto::{Genesis, Roster, Settings, Station, StationId, Trust};
 use relaywood_station::{Identity, prepare_state};
 use relaywood_task::{Synthetic, Task};
@@ -79,6 +79,12 @@ impl Founding {
         let genesis = Arc::new(genesis.unwrap_or_else(|| found(&[])));
         prepare_disks(&folder, &genesis, &identities)?;
 
+        let monitors = match options.monitors.iter().find(|station| **station >= draws.len()) {
+            Some(station) => bail!("`--monitor {station}` is beyond the scenario's stations"),
+            None if options.monitors.is_empty() => vec![script.safest_station(&genesis)],
+            None => options.monitors.clone(),
+        };
+
         let briefing = Briefing {
             lab_pid: std::process::id(),
             genesis,
@@ -92,6 +98,7 @@ impl Founding {
             rtt_ms: scenario.stations.rtt_ms,
             with_vectors: options.with_vectors,
             with_heard: options.with_heard,
+            monitors,
         };
         Ok(Founding { briefing, task, draws, script, _leases: (lease, claim) })
     }

@@ -43,6 +43,8 @@ pub struct Options {
     pub baseline: bool,
     /// Whether to run gossip, whatever it costs.
     pub gossip: bool,
+    /// The stations that serve a monitor. If none is named, the lab picks one.
+    pub monitors: Vec<usize>,
 }
 
 /// Runs a scenario, audits it and writes the report.
@@ -51,6 +53,10 @@ pub struct Options {
 /// [`run_station`].
 pub fn run(scenario: &Scenario, options: &Options) -> anyhow::Result<Report> {
     let founding = founding::Founding::new(scenario, options)?;
+    for &station in &founding.briefing.monitors {
+        let address = founding.briefing.addresses.monitor_of(station);
+        println!("live page  http://{address} (station {station})");
+    }
     let seen = run::conduct(scenario, &founding)?;
     let spinner =
         indicatif::ProgressBar::new_spinner().with_message("auditing, and running baselines");

@@ -66,6 +66,20 @@ impl Script {
         Script { cues: faults.into_iter().map(cue).collect() }
     }
 
+    /// The station that faults are least likely to strike: one that they seldom name, and a leaf.
+    pub fn safest_station(&self, genesis: &Genesis) -> usize {
+        let (roster, council) = (&genesis.roster, &genesis.council);
+        let plan = Plan::new(&genesis.settings, roster, council, &BTreeSet::new());
+        let relays: BTreeSet<_> = roster.iter().filter_map(|(id, _)| plan.parent(id)).collect();
+        let risk = |id: &StationId| {
+            let targets = self.cues.iter().flat_map(|cue| cue.targets.iter().flatten());
+            let named = targets.filter(|station| **station == id.index()).count();
+            let depth = std::iter::successors(Some(*id), |id| plan.parent(*id)).count();
+            (named, relays.contains(id) || council.contains(id), depth)
+        };
+        roster.by_link().into_iter().min_by_key(risk).map_or(0, StationId::index)
+    }
+
     /// The stations that are not there at the start.
     pub fn late_joiners(&self) -> Vec<usize> {
         let late = self.cues.iter().filter(|cue| cue.fault.kind == Kind::LateJoin);

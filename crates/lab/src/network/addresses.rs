@@ -38,6 +38,11 @@ impl Addresses {
         SocketAddr::from(([127, self.block, high, low], self.port))
     }
 
+    /// Where a station's monitor listens. It stays the same when the station restarts.
+    pub fn monitor_of(&self, station: usize) -> SocketAddr {
+        SocketAddr::new(self.of(station).ip(), self.port + (PORTS.end - PORTS.start))
+    }
+
     /// The station that has this address.
     pub fn station_at(&self, address: IpAddr) -> Option<usize> {
         let IpAddr::V4(address) = address else { return None };

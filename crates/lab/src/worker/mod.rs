@@ -12,6 +12,7 @@ use std::thread;
 
 use anyhow::{Context, Result, ensure};
 use relaywood_proto::{Event, StationId};
+use relaywood_station::monitor::Monitoring;
 use relaywood_station::{Config, Identity, Station};
 use rustix::process::{Signal, set_parent_process_death_signal, setsid};
 
@@ -79,6 +80,9 @@ fn configure(
     config.weights = Some(briefing.shape.mlp().init(briefing.seed));
     config.transport =
         Arc::new(Network { panel: panel.clone(), addresses: *addresses, me, rtt_ms: *rtt_ms });
+    if briefing.monitors.contains(&me) {
+        config.monitor = Monitoring::At(addresses.monitor_of(me).to_string());
+    }
     config.record_vectors = briefing.with_vectors;
     config.record_heard = briefing.with_heard;
     let panel = panel.clone();

@@ -1,0 +1,47 @@
+//! What `status` and `ledger` share: finding a station's folder, and writing for people.
+
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use tabwriter::TabWriter;
+
+/// `folder` itself, or if it is a lab's, the first of its stations' folders that holds `needed`.
+pub fn station_folder(folder: &Path, needed: &Path) -> Option<PathBuf> {
+    let stations = folder.join("stations").read_dir().into_iter().flatten().flatten();
+    let folders = stations.map(|entry| entry.path()).chain([folder.to_owned()]);
+    folders.filter(|folder| folder.join(needed).exists()).min()
+}
+
+/// Runs `write` with an output whose tabs become aligned columns. A closed pipe is no error.
+pub fn with_columns(write: impl FnOnce(&mut dyn Write) -> Result<()>) -> Result<()> {
+    let mut out = TabWriter::new(io::BufWriter::new(io::stdout().lock()));
+    let written = write(&mut out).and_then(|()| Ok(out.flush()?));
+    let is_closed = |error: &io::Error| error.kind() == io::ErrorKind::BrokenPipe;
+    written.or_else(
+        |error| if error.downcast_ref().is_some_and(is_closed) { Ok(()) } else { Err(error) },
+    )
+}
+
+/// A span of time, in the unit that suits it.
+pub fn duration(seconds: f64) -> String {
+    match seconds {
+        ..1.0 => format!("{:.0} ms", seconds * 1e3),
+        ..10.0 => format!("{seconds:.1} s"),
+        ..120.0 => format!("{seconds:.0} s"),
+        ..7200.0 => format!("{:.0} min", seconds / 60.0),
+        ..172_800.0 => format!("{:.1} h", seconds / 3600.0),
+        _ => format!("{:.1} d", seconds / 86_400.0),
+    }
+}
+
+/// The first few of a list.
+pub fn some(items: &[impl ToString]) -> String {
+    const SHOWN: usize = 4;
+    let shown = items.iter().take(SHOWN).map(ToString::to_string).collect::<Vec<_>>().join(", ");
+    match items.len() {
+        0 => "-".to_owned(),
+        1..=SHOWN => shown,
+        all => format!("{shown} and {} more", all - SHOWN),
+    }
+}

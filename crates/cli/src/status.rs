@@ -154,12 +154,12 @@ fn station(out: &mut dyn Write, row: &Row) -> io::Result<()> {
 
 fn events(out: &mut dyn Write, overview: &Overview) -> io::Result<()> {
     if !overview.repairs.is_empty() {
-        writeln!(out, "\nREPAIRED\tLEFT\tWHO\tWENT TO\tNO SEALS FOR\tWHY")?;
+        writeln!(out, "\nREPAIRED\tSTATIONS\tLOST PARENT\tWENT TO\tNO SEALS FOR\tWHY")?;
     }
     for line in overview.repairs.iter().take(SHOWN_EVENTS) {
         let (ago, who, to) = (duration(line.ago_s), some(&line.stations), some(&line.to));
         let silence = millis(line.silence_ms);
-        writeln!(out, "{ago} ago\t{}\t{who}\t{to}\t{silence}\t{}", line.from, line.reason)?;
+        writeln!(out, "{ago} ago\t{who}\t{}\t{to}\t{silence}\t{}", line.from, line.reason)?;
     }
     if !overview.refusals.is_empty() {
         writeln!(out, "\nREFUSED\tORIGIN\tUPDATES\tTHE OLDEST\tAGE\tWHY")?;

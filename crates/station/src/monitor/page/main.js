@@ -1,6 +1,6 @@
 // The live page. It asks its own station for the overview once a second, and nobody else for anything.
 
-import { drawChart } from "./chart.js";
+import { drawChart, linear, logarithmic } from "./chart.js";
 import { SHAPES, ago, count, duration, html, icon, mark, svg, table, words } from "./common.js";
 import { drawTree } from "./tree.js";
 
@@ -39,9 +39,9 @@ function showTiles({ stations, updates, recent, curve, staleness_bound }) {
 function showCharts({ curve, recent, elapsed_s, staleness_bound }) {
   const short = (value) => `${+value.toPrecision(3)}`;
   const loss = { name: curve.length && short(curve.at(-1)[1]), kind: "median", points: curve };
-  drawChart(part("loss"), [loss], [0, Math.max(10, elapsed_s)], short);
+  drawChart(part("loss"), [loss], [0, Math.max(10, elapsed_s)], linear, short);
 
-  const training = recent.filter((summary) => summary.steps_per_s > 0);
+  const training = recent.filter((summary) => summary.delivery_ms.p50 > 0);
   const span = [-Math.max(30, training[0]?.ago_s ?? 0), 0];
   const lines = (key) =>
     [["median", "p50"], ["worst", "max"]].map(([name, statistic]) => {
@@ -49,16 +49,17 @@ function showCharts({ curve, recent, elapsed_s, staleness_bound }) {
       return { name, kind: name, points };
     });
   const bound = { name: "bound", kind: "bound", points: span.map((at) => [at, staleness_bound]) };
-  drawChart(part("staleness"), lines("staleness").concat(staleness_bound ? [bound] : []), span, count);
-  drawChart(part("delivery"), lines("delivery_ms"), span, milliseconds);
+  const ages = lines("staleness").concat(staleness_bound ? [bound] : []);
+  drawChart(part("staleness"), ages, span, logarithmic, count);
+  drawChart(part("delivery"), lines("delivery_ms"), span, logarithmic, milliseconds);
 }
 
 function showEvents({ repairs, refusals }) {
   const when = ["when", (line) => ago(line.ago_s)];
   const repairColumns = [
     when,
-    ["left", (line) => line.from, "number"],
-    ["who", (line) => some(line.stations)],
+    ["stations", (line) => some(line.stations)],
+    ["lost parent", (line) => line.from],
     ["went to", (line) => some(line.to) || "lead"],
     ["no seals for", (line) => milliseconds(line.silence_ms), "number"],
     ["why", (line) => line.reason],

@@ -26,7 +26,7 @@ use crate::{Books, Event, MS, Micros, SECOND, StationId};
 /// About the size of a station's vitals on the wire.
 const NOTE_BITS: f32 = 160.0;
 /// The share of the leader's link that everyone's notes may take.
-const USUAL_SHARE: f32 = 0.005;
+const USUAL_SHARE: f32 = 0.0025;
 /// The share of any link that they may take, on their way to somebody who is looking.
 const BURST_SHARE: f32 = 0.05;
 const MIN_PERIOD: Micros = SECOND;

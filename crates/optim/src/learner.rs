@@ -10,6 +10,8 @@ use crate::{Params, Step};
 
 /// A push that was heard is likely to go on for some rounds, so it counts this many times.
 const HEARD_PERSISTENCE: f32 = 2.5;
+/// Velocity says nothing about the far future, so a straggler looks at most this many foresights on.
+const MOST_LEAD: f32 = 4.0;
 /// The rounding error is kept in a byte, in this part of a grid step.
 const ERROR_UNIT: f32 = 1.0 / 254.0;
 
@@ -77,15 +79,14 @@ impl Learner {
     pub fn look_ahead(&mut self, outlook: &Outlook, weights_out: &mut [f32]) {
         let Outlook { params, step, .. } = *outlook;
         self.seen = Some((Arc::clone(&params.weights), Arc::clone(&params.whitener), step));
-        let memory = 1.0 / (1.0 - step.momentum);
         let lead = outlook.lead_sweeps - 1.0 + outlook.step_sweeps;
-        let horizon = |lead: f32| lead.max(0.0).min(memory) + step.foresight;
+        let horizon = |lead: f32| lead.max(0.0).min(MOST_LEAD * step.foresight) + step.foresight;
         let coast = horizon(lead);
         for ((out, w), v) in weights_out.iter_mut().zip(&*params.weights).zip(&params.velocity) {
             *out = w - coast * v;
         }
         for heard in outlook.heard {
-            let sweeps = (1.0 + horizon(lead - heard.sweeps_ahead as f32)).min(memory);
+            let sweeps = 1.0 + horizon(lead - heard.sweeps_ahead as f32);
             let gain = HEARD_PERSISTENCE * sweeps * step.rate * heard.unit;
             for (out, &s) in weights_out.iter_mut().zip(heard.sum) {
                 *out -= gain * s as f32;

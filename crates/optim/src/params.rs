@@ -40,15 +40,14 @@ impl Step {
 
     /// The same step with its reach multiplied by `factor`.
     pub fn slowed(self, factor: f32) -> Self {
-        let progress = Progress { reach: self.progress.reach * factor, ..self.progress };
-        Self { rate: self.rate * factor, progress, ..self }
+        Self { rate: self.rate * factor, ..self }
     }
 
     /// Whether the step is safe to apply.
     pub fn is_sane(&self) -> bool {
-        let Progress { age, refreshed_at, signal, reach } = self.progress;
+        let Progress { age, refreshed_at } = self.progress;
         let own = [self.reach(), self.foresight, self.decay_per_input, self.most_decay];
-        let mut amounts = own.into_iter().chain([age, refreshed_at, signal, reach]);
+        let mut amounts = own.into_iter().chain([age, refreshed_at]);
         (0.0..1.0).contains(&self.momentum)
             && (0.0..=1.0).contains(&self.refresh)
             && amounts.all(|amount| amount.is_finite() && amount >= 0.0)

@@ -16,6 +16,8 @@ const COOLING_SHARE: f32 = 0.5;
 const COLDEST: f32 = 0.01;
 /// However faint the gradients get, the reach per lag stays within this many times the user's rate.
 const MOST_REACH: f32 = 150.0;
+/// A velocity far under the wanted speed raises the rate no faster than one this many times under.
+const MOST_SHORTFALL: f32 = 4.0;
 /// The weight of new sums in the whitening, per lag.
 const REFRESH_PER_LAG: f32 = 0.16;
 /// The L2 penalty per input is this, times a power of the loss, over a power of the rows.
@@ -33,8 +35,6 @@ const GRID: f32 = 1.0;
 /// The shape of a run. Ages and spans are in lags, and speeds in natural norms per lag.
 struct Recipe {
     speed: f32,
-    /// More stations give less noise: the speed grows with this power of their number.
-    stations_power: f32,
     warm_up: f32,
     /// From about this age on, the speed falls and the memory grows.
     prime: f32,
@@ -45,29 +45,24 @@ struct Recipe {
     foresight: f32,
     /// The share of the memory that adds to the foresight.
     foresight_of_memory: f32,
-    /// How long the length of the signal is averaged over.
-    signal_span: f32,
-    /// No round may push the velocity beyond this many times the wanted speed.
-    overshoot: f32,
+    /// How long the rate takes to make up a shortfall in speed.
+    response: f32,
 }
 
 const RELAYED: Recipe = Recipe {
-    speed: 0.13,
-    stations_power: 0.01,
+    speed: 0.15,
     warm_up: 7.0,
-    prime: 20.0,
-    slowing_power: 0.85,
+    prime: 17.0,
+    slowing_power: 0.9,
     memory: 6.0,
     memory_power: 0.55,
     foresight: 0.7,
     foresight_of_memory: 0.11,
-    signal_span: 0.7,
-    overshoot: 1.15,
+    response: 0.7,
 };
 
 const LOCKSTEP: Recipe = Recipe {
     speed: 0.2,
-    stations_power: 0.01,
     warm_up: 3.0,
     prime: 20.0,
     slowing_power: 0.5,
@@ -75,8 +70,7 @@ const LOCKSTEP: Recipe = Recipe {
     memory_power: 0.3,
     foresight: 0.3,
     foresight_of_memory: 0.11,
-    signal_span: 0.7,
-    overshoot: 1.15,
+    response: 0.7,
 };
 
 /// Tuning for synchronous training, as multiples of what suits it best in general.
@@ -150,10 +144,6 @@ pub(crate) struct Progress {
     pub age: f32,
     /// The age at the whitening's last refresh.
     pub refreshed_at: f32,
-    /// The recent length of the mean update, once momentum has smoothed it.
-    pub signal: f32,
-    /// The reach that the last round would have had if it could not overshoot.
-    pub reach: f32,
 }
 
 impl Progress {
@@ -184,38 +174,32 @@ pub fn step(now: &Conditions, previous: &Step, params: &Params, sum: &[i32], uni
     let momentum = 1.0 - 1.0 / memory;
 
     let cooling = ((1.0 - now.elapsed_s / now.planned_s) / COOLING_SHARE).clamp(COLDEST, 1.0);
-    let heat = (progress.age / recipe.warm_up).min(1.0) * cooling / lag;
-    let crowd = (now.stations as f32 / 64.0).powf(recipe.stations_power);
-    let speed = recipe.speed * crowd * params.whitener.natural_norm() * heat
-        / maturity.powf(recipe.slowing_power);
+    let heat = (progress.age.min((now.elapsed_s / now.sweep_s + 1.0) / lag) / recipe.warm_up)
+        .min(1.0)
+        * cooling
+        / lag;
+    let speed =
+        recipe.speed * params.whitener.natural_norm() * heat / maturity.powf(recipe.slowing_power);
 
-    let seen =
-        if progress.reach > 0.0 && velocity > 0.0 { velocity / progress.reach } else { update };
-    let blend = (1.0 / (lag * recipe.signal_span.min(progress.age))).min(1.0);
-    progress.signal = ((1.0 - blend) * progress.signal.powi(2) + blend * seen.powi(2)).sqrt();
-    progress.reach = (speed / progress.signal).min(MOST_REACH * now.sync_rate * heat);
-
-    let along = sum_pairs(&params.velocity, sum, |v, s| f64::from(v) * f64::from(s)) as f32 * unit;
-    let room = (recipe.overshoot * speed).max(velocity).powi(2) - (momentum * velocity).powi(2);
+    let shortfall = (speed / velocity).min(MOST_SHORTFALL);
+    let rate = match previous.rate {
+        0.0 => speed / update / lag,
+        rate => rate * shortfall.powf((1.0 / (recipe.response * lag)).min(1.0)),
+    };
+    let rate = rate.min(MOST_REACH * now.sync_rate * heat / memory);
+    let gain = rate * unit;
+    let next =
+        sum_pairs(&params.velocity, sum, |v, s| f64::from(momentum * v + gain * s as f32).powi(2));
+    let brake = (speed / next.sqrt() as f32).min(1.0);
     Step {
-        rate: (progress.reach / memory).min(most_rate(momentum * along, update, room)),
-        momentum,
+        rate: rate * brake,
+        momentum: momentum * brake,
         refresh: if update > 0.0 { progress.take_refresh() } else { 0.0 },
         foresight: recipe.foresight * lag + recipe.foresight_of_memory * (memory - 1.0),
         decay_per_input: now.decay_per_input(),
         most_decay: (MOST_DECAY / (now.sync_rate * now.synchronous_steps())).min(1.0),
         progress,
     }
-}
-
-/// The rate at which an update of this `length` adds `room` to the velocity's squared norm.
-/// `along` is its dot product with that velocity.
-fn most_rate(along: f32, length: f32, room: f32) -> f32 {
-    if length == 0.0 {
-        return f32::INFINITY;
-    }
-    let ahead = along / length;
-    (((ahead * ahead + room).sqrt() - ahead) / length).max(0.0)
 }
 
 /// The grid and the clip: `None` until a norm is reported, and `current` until it is well off.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use crate::census::Reader;
 use crate::effects::Effects;
+use crate::links::BEAT;
 use crate::relay::Open;
 use crate::replica::{Replica, Sealed};
 use crate::schedule::Recent;
@@ -21,6 +22,9 @@ const ABSENT: Micros = SECOND;
 const MARGIN: Micros = 3 * MS;
 /// A link with this many bulk messages waiting gets no more until some have left.
 const MAX_BACKLOG: u32 = 8;
+
+/// After sums have queued for a link, it gets only sealed ones for this long.
+const SPARED: Micros = 5 * SECOND;
 
 /// The far end of a connection that came in.
 #[derive(Default)]
@@ -48,6 +52,12 @@ pub(crate) struct Child {
     behind: BTreeMap<FragmentId, Option<Round>>,
     /// Whether it has had to catch up on this edge. If so, it is fed here even if Raft feeds it too.
     needy: bool,
+    /// Whether Raft alone took the last seal to it.
+    pub by_raft: bool,
+    /// When sums last had to wait for its link.
+    queued_at: Option<Micros>,
+    /// Whether a seal has ever found it up to date. Until then, sums that wait are no sign of trouble.
+    in_step: bool,
 }
 
 #[derive(Default)]
@@ -57,12 +67,12 @@ pub(crate) struct Children {
 
 impl Guest {
     pub fn note_ping(&mut self, now: Micros, sent_at: Micros) {
-        self.ping_delays.push(now - sent_at);
+        self.ping_delays.push(now, now - sent_at);
     }
 
     pub fn note_parcel(&mut self, now: Micros, sent_at: Micros) {
         if let Some(usual) = self.ping_delays.quantile(0.5) {
-            self.parcel_extras.push(now - sent_at - usual);
+            self.parcel_extras.push(now, now - sent_at - usual);
         }
     }
 
@@ -87,6 +97,9 @@ impl Child {
             untallied_through: Round(0),
             behind: BTreeMap::new(),
             needy: false,
+            by_raft: false,
+            queued_at: None,
+            in_step: false,
         }
     }
 
@@ -97,7 +110,10 @@ impl Child {
 
     /// Whether a parcel for `round` would be of use to the child.
     pub fn takes_parcels(&self, round: Round, chain: &Chain) -> bool {
-        self.next == chain.round() + 1 && round > self.untallied_through && self.behind.is_empty()
+        self.next == chain.round() + 1
+            && round > self.untallied_through
+            && self.behind.is_empty()
+            && self.queued_at.is_none()
     }
 
     /// The next thing that the child lacks. Fragments wait until it has the seals and the link is idle.
@@ -163,9 +179,39 @@ impl Children {
         self.iter().filter(move |(id, _)| now - self.guests[id].heard_at < ABSENT)
     }
 
+    /// Looks at the children's links. Returns how many have sums waiting, by our count or their own,
+    /// though the child is talking to us, and how many children there are.
+    pub fn note_backlogs(&mut self, now: Micros, effects: &Effects) -> (usize, usize) {
+        let (mut waiting, mut children) = (0, 0);
+        for (id, guest) in &mut self.guests {
+            let Some(child) = guest.child.as_mut().filter(|child| child.in_step) else { continue };
+            // A member of the council gets its sums over the connection that we dialled.
+            let by_raft = effects.backlogs.get(&Link::Out(*id)).map_or(0, |backlog| backlog / 2);
+            let queued = effects.backlog(Link::In(*id)).saturating_add(by_raft) >= 3;
+            child.queued_at =
+                queued.then_some(now).or(child.queued_at.filter(|at| now - at < SPARED));
+            waiting += usize::from(
+                (queued || child.report.needs_period > 0) && now - guest.heard_at < 3 * BEAT,
+            );
+            children += 1;
+        }
+        (waiting, children)
+    }
+
+    /// Ends an edge. If sums still wait for it, they would only clog our link, so the connection goes.
+    pub fn release(&mut self, id: StationId, effects: &mut Effects) {
+        let was_child = self.guests.get_mut(&id).and_then(|guest| guest.child.take()).is_some();
+        if was_child && effects.backlog(Link::In(id)) > 0 {
+            self.guests.remove(&id);
+            effects.hang_up(Link::In(id));
+        }
+    }
+
     /// Ends every edge. The children learn of it from their next pulse.
-    pub fn release_all(&mut self) {
-        self.guests.values_mut().for_each(|guest| guest.child = None);
+    pub fn release_all(&mut self, effects: &mut Effects) {
+        for id in self.iter().map(|(id, _)| id).collect::<Vec<_>>() {
+            self.release(id, effects);
+        }
     }
 
     /// Sends a seal that has just been applied to the children that are ready for it. Raft has already
@@ -180,7 +226,9 @@ impl Children {
     ) {
         let round = sealed.seal.round;
         for (id, child) in self.iter_mut().filter(|(_, child)| child.next == round) {
-            if !child.needy && by_raft(id) {
+            child.in_step |= effects.backlog(Link::In(id)) <= 1;
+            child.by_raft = !child.needy && by_raft(id);
+            if child.by_raft {
                 child.next = round + 1;
             } else if effects.backlog(Link::In(id)) < MAX_BACKLOG {
                 let tallied = open.filter(|_| round > child.untallied_through);

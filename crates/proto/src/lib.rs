@@ -42,6 +42,7 @@ mod schedule;
 mod seal;
 mod sealer;
 mod steward;
+mod strain;
 mod update;
 mod uplink;
 mod vector;

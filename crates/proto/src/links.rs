@@ -15,6 +15,9 @@ pub(crate) const SLOW_BEAT: Micros = 4 * BEAT;
 /// How much later than usual an answer must be to count as silence. Being wrong costs little: a
 /// station leaves its parent only for another that has answered meanwhile.
 const SLACK: Micros = 100 * MS;
+const MAX_SLACK: Micros = SECOND;
+/// How long extra slack takes to wear off.
+const CALMING: Micros = 30 * SECOND;
 /// A connection that nobody has wanted for this long is closed.
 const LINGER: Micros = 3 * SECOND;
 /// A connection that has been silent this long is dialled afresh, rather than left to TCP's back-off.
@@ -28,6 +31,8 @@ pub(crate) struct Answer {
     pub at: Micros,
     /// How many rounds the peer was ahead of us when it arrived.
     pub lead: i64,
+    /// Whether it came as quickly as answers from that peer do at their best.
+    pub prompt: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -47,6 +52,8 @@ struct Peer {
     round_trips: Recent,
     /// How long an answer may take.
     patience: Micros,
+    /// What is allowed beyond the round trips measured, and when that last grew.
+    slack: (Micros, Micros),
     answer: Option<Answer>,
 }
 
@@ -67,6 +74,7 @@ impl Links {
             unanswered: VecDeque::new(),
             round_trips: Recent::default(),
             patience: SECOND,
+            slack: (SLACK, now - SECOND),
             answer: None,
         });
         peer.beat = if peer.wanted_at == now { peer.beat.min(beat) } else { beat };
@@ -104,12 +112,13 @@ impl Links {
                 effects.hang_up(Link::Out(id));
                 peer.close(now);
             }
+            let wanted = peer.wanted_at == now;
             match peer.state {
-                State::Closed { retry_at } if effects.is_due(now, retry_at) => {
+                State::Closed { retry_at } if wanted && effects.is_due(now, retry_at) => {
                     peer.state = State::Dialling { since: now };
                     effects.outputs.push_back(Output::Dial(id));
                 }
-                State::Open if peer.ping_is_due(now) => {
+                State::Open if peer.ping_is_due(now) && (wanted || peer.pinged_at.is_none()) => {
                     peer.pinged_at = Some(now);
                     peer.unanswered.push_back(now);
                     let tie = tie.take_if(|(parent, _)| *parent == id).map(|(_, tie)| tie);
@@ -117,8 +126,18 @@ impl Links {
                 }
                 _ => {}
             }
-            if let Some(pinged_at) = peer.pinged_at {
+            if let Some(pinged_at) = peer.pinged_at.filter(|_| wanted) {
                 effects.is_due(now, pinged_at + peer.beat);
+            }
+        }
+    }
+
+    /// Starts afresh every connection on which bulk messages wait.
+    pub fn hang_up_backlogged(&mut self, now: Micros, effects: &mut Effects) {
+        for (&id, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.state == State::Open) {
+            if effects.backlog(Link::Out(id)) > 1 {
+                effects.hang_up(Link::Out(id));
+                peer.close(now);
             }
         }
     }
@@ -139,15 +158,15 @@ impl Links {
 
     pub fn handle_pulse(&mut self, now: Micros, id: StationId, pulse: Pulse, our_round: Round) {
         let Some(peer) = self.peers.get_mut(&id) else { return };
+        let best = peer.round_trips.quantile(0.1);
+        let prompt =
+            pulse.echo.zip(best).is_none_or(|(echo, best)| now - echo < best * 5 / 4 + SLACK / 2);
         if let Some(echo) = pulse.echo.filter(|echo| peer.unanswered.contains(echo)) {
             peer.unanswered.retain(|sent_at| *sent_at > echo);
-            peer.round_trips.push(now - echo);
-            let [usual, worst] = [0.5, 0.97].map(|q| peer.round_trips.quantile(q).unwrap_or(0));
-            peer.patience = worst + SLACK.max(worst - usual).max(usual / 2);
-            peer.failures = 0;
+            peer.note_round_trip(now, now - echo);
         }
         let lead = pulse.round.0 as i64 - our_round.0 as i64;
-        peer.answer = Some(Answer { pulse, at: now, lead });
+        peer.answer = Some(Answer { pulse, at: now, lead, prompt });
     }
 
     /// The latest pulse on the present connection.
@@ -173,6 +192,21 @@ impl Links {
 }
 
 impl Peer {
+    fn note_round_trip(&mut self, now: Micros, round_trip: Micros) {
+        self.failures = 0;
+        self.round_trips.push(now, round_trip);
+        let [usual, worst] = [0.5, 0.97].map(|q| self.round_trips.quantile(q).unwrap_or(0));
+        // An answer that was nearly taken for silence doubles the slack, which then wears off slowly.
+        // Otherwise a crowded machine would set off move after move, and each would crowd it more.
+        let (peak, raised_at) = self.slack;
+        let mut slack = (peak - peak * (now - raised_at).min(CALMING) / CALMING).max(SLACK);
+        if round_trip - usual > slack / 2 && now - raised_at > SECOND {
+            slack = (2 * slack).min(3 * (round_trip - usual)).clamp(slack, MAX_SLACK);
+            self.slack = (slack, now);
+        }
+        self.patience = worst + slack.max(worst - usual).max(usual / 2);
+    }
+
     fn close(&mut self, now: Micros) {
         self.state = State::Closed { retry_at: now + ((25 * MS) << self.failures.min(5)) };
         self.failures = self.failures.saturating_add(1);

@@ -157,6 +157,8 @@ pub struct Report {
     pub adopted: Vec<(StationId, StationId)>,
     /// Stations that keep breaking the rules.
     pub accused: Vec<StationId>,
+    /// The length of round that the slowest link has been measured to need, if it is not keeping up.
+    pub needs_period: Micros,
 }
 
 /// A station's account of itself, for a station that is or might become its child.
@@ -191,6 +193,7 @@ impl Report {
         }
         self.reach = self.reach.saturating_add(other.reach);
         self.survey.merge(&other.survey);
+        self.needs_period = self.needs_period.max(other.needs_period);
         unite(&mut self.deserted, &other.deserted);
         unite(&mut self.adopted, &other.adopted);
         unite(&mut self.accused, &other.accused);

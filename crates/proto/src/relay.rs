@@ -2,10 +2,10 @@
 //!
 //! Nothing here is durable. Any of it may be lost at any moment, and the origins will offer again.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use crate::{Entry, Ledger, Round, StationId, UpdateId, Vector};
+use crate::{Entry, Ledger, Round, StationId, Vector};
 
 /// Where a held sum came from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,6 +39,21 @@ impl Sum {
             merged.manifest = manifest.into();
         }
         Some(merged)
+    }
+
+    /// Whether the two manifests have a key in common. They are sorted by it.
+    fn shares<K: Ord>(&self, other: &Sum, key: impl Fn(&Entry) -> K) -> bool {
+        let mut pair = [&self.manifest[..], &other.manifest[..]];
+        pair.sort_by_key(|manifest| manifest.len());
+        let [short, long] = pair;
+        if 8 * short.len() < long.len() {
+            return short.iter().any(|entry| long.binary_search_by_key(&key(entry), &key).is_ok());
+        }
+        let mut long = long.iter().map(&key).peekable();
+        short.iter().map(&key).any(|ours| {
+            while long.next_if(|theirs| *theirs < ours).is_some() {}
+            long.peek() == Some(&ours)
+        })
     }
 
     /// Takes out a sum that is part of this one.
@@ -89,7 +104,6 @@ struct ParentTally {
 pub(crate) struct Open {
     held: Vec<(Source, Sum)>,
     total: Total,
-    origins: HashSet<StationId>,
     /// The held sums before this one have gone inward.
     cursor: usize,
     parent: ParentTally,
@@ -101,23 +115,21 @@ pub(crate) struct Open {
 #[derive(Default)]
 pub(crate) struct Relay {
     rounds: BTreeMap<Round, Open>,
-    /// Every update held, in any open round.
-    ids: HashSet<UpdateId>,
 }
 
 impl Relay {
     /// Holds a sum, unless it would count an update twice or give an origin a second offer.
     pub fn add(&mut self, round: Round, source: Source, sum: Sum, ledger: &Ledger) -> bool {
-        let open = self.rounds.entry(round).or_default();
-        let overlaps = |entry: &Entry| {
-            let id = entry.id;
-            self.ids.contains(&id) || open.origins.contains(&id.origin) || ledger.contains(id)
-        };
-        if sum.manifest.iter().any(overlaps) {
+        let overlaps = self.rounds.iter().any(|(other, open)| {
+            open.held.iter().any(|(_, held)| match *other == round {
+                true => sum.shares(held, |entry| entry.id.origin),
+                false => sum.shares(held, |entry| entry.id),
+            })
+        });
+        if overlaps || sum.manifest.iter().any(|entry| ledger.contains(entry.id)) {
             return false;
         }
-        self.ids.extend(sum.manifest.iter().map(|entry| entry.id));
-        open.origins.extend(sum.manifest.iter().map(|entry| entry.id.origin));
+        let open = self.rounds.entry(round).or_default();
         open.total.add(&sum.vector);
         if let Source::Child(child) = source {
             let tally = open.children.entry(child).or_default();
@@ -148,11 +160,7 @@ impl Relay {
     /// Forgets every round up to `sealed`, and returns what was held for that one.
     pub fn close(&mut self, sealed: Round) -> Option<Open> {
         let still_open = self.rounds.split_off(&(sealed + 1));
-        let mut closed = std::mem::replace(&mut self.rounds, still_open);
-        for (_, sum) in closed.values().flat_map(|open| &open.held) {
-            sum.manifest.iter().for_each(|entry| _ = self.ids.remove(&entry.id));
-        }
-        closed.remove(&sealed)
+        std::mem::replace(&mut self.rounds, still_open).remove(&sealed)
     }
 
     /// Starts a child's edge afresh.
@@ -170,12 +178,7 @@ impl Relay {
             let from_parent = |(source, _): &(Source, Sum)| *source == Source::Parent;
             if open.held.iter().any(from_parent) {
                 open.cursor -= open.held[..open.cursor].iter().filter(|h| from_parent(h)).count();
-                for (_, sum) in open.held.extract_if(.., |held| from_parent(held)) {
-                    for entry in sum.manifest.iter() {
-                        self.ids.remove(&entry.id);
-                        open.origins.remove(&entry.id.origin);
-                    }
-                }
+                open.held.retain(|held| !from_parent(held));
                 open.total = Total::default();
                 open.held.iter().for_each(|(_, sum)| open.total.add(&sum.vector));
                 // The children may have what was just dropped. They get the rest with the seal.
@@ -196,7 +199,8 @@ impl Open {
     }
 
     pub fn holds_origin(&self, origin: StationId) -> bool {
-        self.origins.contains(&origin)
+        let names = |sum: &Sum| sum.manifest.binary_search_by_key(&origin, |e| e.id.origin).is_ok();
+        self.held.iter().any(|(_, sum)| names(sum))
     }
 
     /// What came from this station's own branch.
@@ -269,7 +273,7 @@ impl Open {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Incarnation, Verdict};
+    use crate::{Incarnation, UpdateId, Verdict};
 
     const ROUND: Round = Round(5);
 

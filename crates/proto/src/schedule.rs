@@ -23,23 +23,47 @@ pub struct Schedule {
     pub at: Micros,
     /// The time from one round to the next.
     pub period: Micros,
+    /// A shorter period for the rounds after some later one. It is announced because offers are sent
+    /// ahead of time, and would miss a round that closed sooner than they expected.
+    pub quickening: Option<(Round, Micros)>,
 }
 
 impl Schedule {
+    /// The schedule from the quickening on.
+    fn quickened(&self) -> Option<Schedule> {
+        let (round, period) = self.quickening?;
+        let at = Schedule { quickening: None, ..*self }.close(round);
+        Some(Schedule { round, at, period, quickening: None })
+    }
+
     /// When `round` closes.
     pub fn close(&self, round: Round) -> Micros {
+        if let Some(later) = self.quickened().filter(|later| round > later.round) {
+            return later.close(round);
+        }
         let rounds = (i128::from(round.0) - i128::from(self.round.0)).clamp(-1 << 24, 1 << 24);
         self.at + rounds as Micros * self.period
     }
 
     /// The first round that closes at `time` or later.
     pub fn first_open(&self, time: Micros) -> Round {
+        if let Some(later) = self.quickened().filter(|later| time > later.at) {
+            return later.first_open(time);
+        }
         let rounds = (time - self.at + self.period - 1).div_euclid(self.period);
         Round(self.round.0.saturating_add_signed(rounds).max(1))
     }
 
+    /// The shortest period that is in force or announced.
+    pub(crate) fn shortest(&self) -> Micros {
+        self.quickening.map_or(self.period, |(_, period)| period)
+    }
+
     pub(crate) fn is_sane(&self) -> bool {
-        (MS..=MAX_PERIOD).contains(&self.period) && self.round.0 < 1 << 56
+        let rounds = [self.round, self.quickening.map_or(self.round, |(round, _)| round)];
+        (MS..=self.period).contains(&self.shortest())
+            && self.period <= MAX_PERIOD
+            && rounds.iter().all(|round| round.0 < 1 << 56)
     }
 }
 
@@ -49,16 +73,25 @@ pub(crate) struct Recent {
     by_age: VecDeque<Micros>,
     /// The same samples. They are read far more often than they change.
     by_size: Vec<Micros>,
+    pushed_at: Option<Micros>,
 }
 
 impl Recent {
     const KEPT: usize = 32;
 
-    pub fn push(&mut self, sample: Micros) {
-        if self.by_age.len() == Self::KEPT
-            && let Some(oldest) = self.by_age.pop_front()
-        {
-            self.by_size.remove(self.by_size.partition_point(|kept| *kept < oldest));
+    /// Samples this close together were held up by one stall, and only the last of them is kept.
+    const BURST: Micros = 10 * MS;
+
+    pub fn push(&mut self, now: Micros, sample: Micros) {
+        let dropped = match self.pushed_at.filter(|at| now - at < Self::BURST) {
+            Some(_) => self.by_age.pop_back(),
+            None => {
+                self.pushed_at = Some(now);
+                (self.by_age.len() == Self::KEPT).then(|| self.by_age.pop_front()).flatten()
+            }
+        };
+        if let Some(dropped) = dropped {
+            self.by_size.remove(self.by_size.partition_point(|kept| *kept < dropped));
         }
         self.by_age.push_back(sample);
         self.by_size.insert(self.by_size.partition_point(|kept| *kept < sample), sample);
@@ -68,6 +101,11 @@ impl Recent {
     pub fn quantile(&self, quantile: f32) -> Option<Micros> {
         let rank = self.by_size.len().checked_sub(1)? as f32 * quantile + 0.5;
         self.by_size.get(rank as usize).copied()
+    }
+
+    /// The least of the last few samples. It follows a lasting change quickly, and ignores a stall.
+    pub fn lately(&self) -> Option<Micros> {
+        self.by_age.iter().rev().take(5).min().copied()
     }
 
     /// A figure that the next sample is unlikely to exceed. One stall does not move it.
@@ -83,17 +121,25 @@ mod tests {
 
     #[test]
     fn a_round_is_open_until_the_moment_it_closes() {
-        let schedule = Schedule { round: Round(10), at: 5_000, period: 1_000 };
+        let schedule = Schedule { round: Round(10), at: 5_000, period: 1_000, quickening: None };
         assert_eq!(schedule.close(Round(8)), 3_000);
         let open = [2_999, 3_000, 3_001, 7_500].map(|time| schedule.first_open(time).0);
         assert_eq!(open, [8, 8, 9, 13]);
     }
 
     #[test]
+    fn a_quickening_leaves_the_rounds_before_it_as_they_were() {
+        let quickening = Some((Round(12), 100));
+        let schedule = Schedule { round: Round(10), at: 5_000, period: 1_000, quickening };
+        assert_eq!([11, 12, 14].map(|round| schedule.close(Round(round))), [6_000, 7_000, 7_200]);
+        assert_eq!([6_500, 7_001].map(|time| schedule.first_open(time).0), [12, 13]);
+    }
+
+    #[test]
     fn one_stall_does_not_move_the_allowance() {
         let mut delays = Recent::default();
-        (0..31).for_each(|_| delays.push(40));
-        delays.push(10_000_000);
+        (0..31).for_each(|beat| delays.push(beat * 100 * MS, 40));
+        (0..30).for_each(|waited| delays.push(13 * SECOND, 10 * SECOND - waited * 100 * MS));
         assert_eq!(delays.allowance(), Some(40));
     }
 }

@@ -11,7 +11,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::ids::{micros, seconds};
 use crate::layout::NOMINAL_BITS;
-use crate::links::BEAT;
 use crate::relay::{Open, Sum};
 use crate::replica::{Fragment, Replica};
 use crate::schedule::MAX_PERIOD;
@@ -29,6 +28,14 @@ const MIN_PERIOD: Micros = 20 * MS;
 const LINK_SHARE: f32 = 2.0 / 3.0;
 /// Rounds shorter than this share of the loop would add traffic, and hardly shorten the loop.
 const ROUNDS_PER_LOOP: Micros = 24;
+
+/// The most that one station's failing link may lengthen everyone's rounds.
+const MAX_STRETCH: Micros = 10;
+
+/// The most overdue rounds that are made up for after a stall. Beyond that, the schedule shifts.
+const MAX_ARREARS: Micros = 8;
+/// How long a new leader waits for the heads of the arms to send again what they hold.
+const GATHERING: Micros = 15 * MS;
 
 /// A seal and its sum, as the council's log holds them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -52,6 +59,8 @@ pub(crate) struct Sealer {
     /// The fragments that have proposals in flight.
     ahead: BTreeMap<FragmentId, Fragment>,
     schedule: Schedule,
+    /// No round is proposed before this, even if it is due.
+    not_before: Micros,
     target_period: Micros,
     link_bound: bool,
     /// A running mean of the bytes that a round puts on an edge.
@@ -68,13 +77,18 @@ pub(crate) struct Sealer {
 
 impl Sealer {
     /// Takes over from whoever made `chain`'s newest seal, which was applied here at `applied_at`.
-    pub fn new(now: Micros, chain: &Chain, applied_at: Micros) -> Sealer {
+    /// Everyone has kept to the `old` schedule meanwhile, so the rounds that it has closed come at once.
+    pub fn new(now: Micros, chain: &Chain, applied_at: Micros, old: Option<Schedule>) -> Sealer {
         let head = chain.head();
         let period = head.map_or(FIRST_PERIOD, |seal| Micros::from(seal.period_us));
+        let round = chain.round() + 1;
+        let at =
+            old.map_or(now, |old| old.close(round)).clamp(now - MAX_ARREARS * period, now + period);
         Sealer {
             tip: chain.clone(),
             ahead: BTreeMap::new(),
-            schedule: Schedule { round: chain.round() + 1, at: now + period / 2, period },
+            schedule: Schedule { round, at, period, quickening: None },
+            not_before: now + GATHERING,
             target_period: period,
             link_bound: false,
             round_bytes: chain.layout().len(FragmentId(0)) as f32 * NOMINAL_BITS / 8.0,
@@ -95,9 +109,15 @@ impl Sealer {
         self.schedule
     }
 
+    /// When to try the next round.
+    pub fn due_at(&self) -> Micros {
+        self.schedule.at.max(self.not_before)
+    }
+
     /// Puts off the next round.
     pub fn postpone(&mut self, until: Micros) {
-        self.schedule.at = until;
+        self.not_before = until;
+        self.schedule.at = self.schedule.at.max(until - MAX_ARREARS * self.schedule.period);
     }
 
     /// Whether the training time that was planned has passed.
@@ -235,8 +255,8 @@ impl Sealer {
 
     /// Enough open rounds for the most distant station to reach one.
     fn window(&self, report: &Report) -> u64 {
-        let rounds = 1.25 * report.survey.loop_s(1.0) / seconds(self.schedule.period);
-        (rounds.ceil() as u64).saturating_add(3).min(MAX_WINDOW)
+        let reach = self.schedule.at + micros(1.25 * report.survey.loop_s(1.0).min(86_400.0));
+        (self.schedule.first_open(reach).since(self.schedule.round) + 3).min(MAX_WINDOW)
     }
 
     /// Terms to announce, if they have changed enough and the last change has come into force.
@@ -283,18 +303,23 @@ impl Sealer {
         if (wanted - self.target_period).abs() > self.target_period / 12 {
             self.target_period = wanted;
         }
-        // Offers are already on their way by the old schedule, so rounds shorten only gradually.
-        let Schedule { round, at, period } = self.schedule;
-        // Pulses spread a change several times over in one long round, so those shorten faster.
-        let shortening = (period / 64 * (period / BEAT).max(1)).min(period / 4);
-        let least = if proposal.seal.terms.is_some() { period - shortening } else { 0 };
-        // Restarts and new sponsors wait out the open rounds, so many of those must not become long.
-        let needed = micros(2.5 * desk.report.survey.loop_s(1.0)) + 8 * self.target_period;
-        let most = needed / self.tip.horizon().since(round).max(1) as Micros;
-        let period = self.target_period.min(most.max(period)).max(least);
+        let Schedule { round, at, mut period, mut quickening } = self.schedule;
+        if self.target_period > self.schedule.shortest() {
+            // Restarts and new sponsors wait out the open rounds, so many of those must not become long.
+            let needed = micros(2.5 * desk.report.survey.loop_s(1.0)) + 8 * self.target_period;
+            let most = needed / self.tip.horizon().since(round).max(1) as Micros;
+            (period, quickening) = (period.max(self.target_period.min(most)), None);
+        }
+        if self.target_period < period {
+            let offered_up_to = self.tip.horizon().min(round + self.window(desk.report));
+            quickening.get_or_insert((offered_up_to, self.target_period));
+        }
+        if let Some((_, shorter)) = quickening.take_if(|(after, _)| *after <= round) {
+            period = shorter;
+        }
         // After a hiccup the old schedule, which everyone else has kept, is caught up with.
-        let at = if now - at > 4 * period { now + period } else { at + period };
-        self.schedule = Schedule { round: round + 1, at, period };
+        let at = (at + period).max(now - MAX_ARREARS * period);
+        self.schedule = Schedule { round: round + 1, at, period, quickening };
     }
 
     fn wanted_period(&mut self, desk: &Desk) -> Micros {
@@ -311,6 +336,7 @@ impl Sealer {
             .map_or(0, |bound| micros(1.25 * lag_s / (bound - 3) as f32 / fragments));
         self.link_bound = for_links > for_learning.max(for_window);
         let chosen = for_learning.max(for_links).max(for_window).max(for_bound).max(MIN_PERIOD);
+        let chosen = desk.report.needs_period.clamp(chosen, chosen.saturating_mul(MAX_STRETCH));
         settings.round_ms.map_or(chosen, |ms| Micros::from(ms) * MS).clamp(MS, MAX_PERIOD)
     }
 }

@@ -222,11 +222,17 @@ impl Uplink {
         let width = KEPT_WARM + (searched / step) as usize;
 
         let mut candidates = Vec::new();
-        for choice in self.choices.iter().take(width) {
-            let Choice::Station(station) = choice else { continue };
-            candidates.push((*station, false));
+        let mut choices = self.choices.iter();
+        let mut asks_council = false;
+        while let Some(choice) = choices.next().filter(|_| candidates.len() < width) {
+            match *choice {
+                // A station that we had to leave is no fallback, and its link may be glad of the quiet.
+                Choice::Station(id) if self.shun_on(now, id).is_some() && searched < DESPERATE => {}
+                Choice::Station(id) => candidates.push((id, false)),
+                Choice::Council => asks_council = true,
+            }
         }
-        if width >= self.choices.len() {
+        if asks_council {
             let council = &chain.books().council;
             let leads = |id: &StationId| {
                 let claims = |answer: &Answer| answer.pulse.rooted && answer.pulse.path == [*id];
@@ -259,15 +265,25 @@ impl Uplink {
         let current = self.parent.map(|parent| parent.station);
         let current_place = candidates.iter().position(|(id, _)| Some(*id) == current);
         let lacks_donor = !situation.whole && (current.is_none() || self.has_outrun_parent(links));
+        // Each move keeps a partly trusted station from offering for a moment, so it makes fewer.
+        let is_settled = |parent: Parent| {
+            now - parent.since > 4 * SHUN || situation.chain.latest_terms().is_none()
+        };
+        let may_return =
+            situation.chain.roster().is_trusted(self.me) || self.parent.is_some_and(is_settled);
         let trailing_lead = self.trailing_lead(now, situation, links);
 
         for (place, &(station, last_resort)) in candidates.iter().enumerate() {
-            let Some(Answer { pulse, at, lead }) = links.answer(station) else { continue };
+            let Some(Answer { pulse, at, lead, prompt }) = links.answer(station) else { continue };
             let shun = self.shun_on(now, station);
             let faulty = shun.is_some_and(|shun| shun.fault.is_some());
             let fit =
                 pulse.serving && !pulse.path.contains(&self.me) && !links.is_silent(now, station);
             if !fit || Some(station) == current || faulty && !(desperate && current.is_none()) {
+                continue;
+            }
+            // If this one answers late too, the trouble is at our end, and a move would only add to it.
+            if !prompt && current.is_some() && now - since < 2 * DESPERATE {
                 continue;
             }
             // Old news will not do in a search: whatever hit the parent may have hit this one too.
@@ -289,7 +305,7 @@ impl Uplink {
                     self.trailing_moves += 1;
                     ("seals came too slowly", true)
                 }
-                None | Some(Trouble::Stalled) if better && healthy && *lead >= -2 => {
+                None | Some(Trouble::Stalled) if better && healthy && *lead >= -2 && may_return => {
                     (BETTER_PLACE, false)
                 }
                 _ => continue,
@@ -308,7 +324,10 @@ impl Uplink {
             self.trailing_moves = 0;
         }
         let settling = (SECOND + 4 * round_trip) << self.trailing_moves.min(6);
-        (now - parent.since > settling).then(|| 3 + (2 * round_trip + 200 * MS) / situation.period)
+        // Seals that queue on our own edge would queue on any other.
+        let queued = links.answer(parent.station)?.lead.max(0);
+        let usual = 2 + (2 * round_trip + 200 * MS) / situation.period;
+        (now - parent.since > settling).then_some(queued + usual)
     }
 }
 

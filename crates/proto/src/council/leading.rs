@@ -9,7 +9,11 @@ use super::wire::{Body, Position, Purpose, raft_id};
 use super::{Council, send};
 use crate::effects::Effects;
 use crate::sealer::Proposal;
-use crate::{Amendment, Chain, Micros, SECOND, Settings, StationId, encode};
+use crate::{Amendment, Chain, Link, Micros, SECOND, Settings, StationId, encode};
+
+/// Each round puts an entry and a notice of commit on a member's link, so this is three rounds' worth.
+const SLOW_BACKLOG: u32 = 6;
+const SPARED_REVIEWS: u32 = 10;
 
 /// One term as leader.
 pub(super) struct Office {
@@ -18,6 +22,8 @@ pub(super) struct Office {
     /// Members that are rejoining, each with its nonce and the entry that must commit first.
     admissions: BTreeMap<StationId, Admission>,
     reviewed_at: Micros,
+    /// Members with slow links that are sent no entries for now, and for how many more reviews.
+    spared: BTreeMap<StationId, u32>,
 }
 
 struct Admission {
@@ -45,6 +51,24 @@ impl Council {
             progress.state == ProgressState::Replicate
                 && progress.next_idx > self.log().applied.position.index
         })
+    }
+
+    /// Whether to hold back entries from a member. One that gets its seals along the tree may have a
+    /// link too slow to bring them twice, and is left out for as long as a majority keeps up without it.
+    pub(super) fn spares(&self, member: StationId) -> bool {
+        let (raft, voters) = (&self.raft.raft, &self.log().applied.voters);
+        self.office.as_ref().filter(|office| office.spared.contains_key(&member)).is_some_and(
+            |office| {
+                let keeps_up = |id: &&StationId| {
+                    let progress =
+                        raft.prs().get(raft_id(**id)).filter(|_| !office.spared.contains_key(id));
+                    progress.is_some_and(|p| {
+                        p.matched >= raft.raft_log.committed && p.state == ProgressState::Replicate
+                    })
+                };
+                2 * voters.iter().filter(keeps_up).count() > voters.len()
+            },
+        )
     }
 
     /// Returns whether Raft took the proposal.
@@ -106,7 +130,12 @@ impl Council {
         }
     }
 
-    pub(super) fn advance_office(&mut self, now: Micros, effects: &mut Effects) {
+    pub(super) fn advance_office(
+        &mut self,
+        now: Micros,
+        relying: &[StationId],
+        effects: &mut Effects,
+    ) {
         let term = self.leading_term();
         if self.office.as_ref().map(|office| office.term) != term {
             let office = |term| Office {
@@ -114,10 +143,16 @@ impl Council {
                 watch: Watch::default(),
                 admissions: BTreeMap::new(),
                 reviewed_at: now,
+                spared: BTreeMap::new(),
             };
             self.office = term.map(office);
         }
         let Some(office) = &mut self.office else { return };
+        for member in self.raft.store().applied.members().filter(|id| !relying.contains(id)) {
+            if (SLOW_BACKLOG..u32::MAX).contains(&effects.backlog(Link::Out(member))) {
+                office.spared.insert(member, SPARED_REVIEWS);
+            }
+        }
         for (member, admission) in &mut office.admissions {
             if admission.asking && admission.barrier <= self.raft.raft.raft_log.committed {
                 admission.asking = false;
@@ -128,6 +163,9 @@ impl Council {
         // A snapshot is a few bytes, and Raft never sends one again unless it is told that it failed.
         if now - office.reviewed_at > SECOND {
             office.reviewed_at = now;
+            office
+                .spared
+                .retain(|_, left| left.checked_sub(1).map(|fewer| *left = fewer).is_some());
             for member in self.members().collect::<Vec<_>>() {
                 self.raft.report_snapshot(raft_id(member), SnapshotStatus::Failure);
             }

@@ -45,8 +45,12 @@ pub(crate) struct Circumstances<'a> {
     pub reached: Option<Round>,
     /// The newest round that checkpoints cover.
     pub durable: Option<Round>,
-    /// The longest usual round trip to another member.
+    /// The usual round trip to most other members. One slow link does not slow elections.
     pub round_trip: Micros,
+    /// On the leader, the members that get their seals from Raft alone, and not along the tree too.
+    pub relying: &'a [StationId],
+    /// Whether our link has proved too slow for a leader.
+    pub resting: bool,
 }
 
 /// One batch of Raft's work, waiting for the disk.
@@ -114,7 +118,7 @@ impl Council {
             election_tick: ELECTION_TICKS,
             heartbeat_tick: HEARTBEAT_TICKS,
             max_election_tick: usize::MAX,
-            max_size_per_msg: 256 << 10,
+            max_size_per_msg: 16 << 10,
             max_inflight_msgs: 64,
             check_quorum: true,
             pre_vote: true,
@@ -223,7 +227,7 @@ impl Council {
             batch.ticket = None;
             // One stall holds up many writes, and must not fill the record by itself.
             if batch.since >= self.sync_timed_at {
-                self.sync_times.push(now - batch.since);
+                self.sync_times.push(now, now - batch.since);
                 self.sync_timed_at = now;
             }
         }
@@ -290,7 +294,7 @@ impl Council {
                 self.take_ready(now, effects);
             }
         }
-        self.advance_office(now, effects);
+        self.advance_office(now, around.relying, effects);
         if let Some(durable) = around.durable.filter(|round| *round > self.retained.1 + 32) {
             self.retained = (self.retained.1, durable);
             let index = self.delivered.min(self.raft.raft.raft_log.applied);
@@ -363,8 +367,11 @@ impl Council {
             effects.is_due(now, now + tick);
             let disk_is_stuck =
                 self.unsynced.front().is_some_and(|batch| now - batch.since > 8 * timeout);
-            let fit =
-                self.is_voting() && !disk_is_stuck && around.reached >= Some(self.log().base.round);
+            let needed = self.leaderless_since.is_some_and(|since| now - since > 8 * timeout);
+            let fit = self.is_voting()
+                && !disk_is_stuck
+                && (needed || !around.resting)
+                && around.reached >= Some(self.log().base.round);
             let others = around.seats.iter().filter(|id| Some(**id) != self.last_leader);
             let rank = others.take_while(|id| **id != self.me).count();
             let raft = &mut self.raft.raft;
@@ -441,8 +448,8 @@ impl Council {
             let streaming =
                 progress.is_some_and(|progress| progress.state == ProgressState::Replicate);
             let room = if streaming { 64 } else { 1 };
-            if message.msg_type == MessageType::MsgAppend && effects.backlog(Link::Out(to)) >= room
-            {
+            let backlog = effects.backlog(Link::Out(to));
+            if message.msg_type == MessageType::MsgAppend && (backlog >= room || self.spares(to)) {
                 self.raft.report_unreachable(message.to);
             } else {
                 send(to, Body::Raft(RaftMessage::from_raft(&message)), effects);

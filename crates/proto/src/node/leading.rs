@@ -56,12 +56,18 @@ impl Node {
             let roster = self.chain.roster();
             let mut seats = self.chain.books().council.clone();
             seats.sort_by(|a, b| roster.link_mbit(*b).total_cmp(&roster.link_mbit(*a)));
-            let mut round_trip = 0;
+            let mut round_trips = Vec::new();
             for peer in seats.iter().copied().chain(council.members()).filter(|id| *id != self.me) {
                 self.links.want(self.now, peer, 2 * BEAT);
-                round_trip =
-                    round_trip.max(self.links.round_trip(peer).unwrap_or(0).min(5 * SECOND));
+                round_trips.extend(self.links.round_trip(peer));
             }
+            round_trips.sort_unstable();
+            let round_trip = round_trips
+                .get(round_trips.len() * 2 / 3)
+                .map_or(0, |trip| *trip.min(&(5 * SECOND)));
+            let relying: Vec<_> =
+                self.children.iter().filter(|(_, c)| c.by_raft).map(|(id, _)| id).collect();
+            let resting = self.strain.is_resting(self.now) && seats.len() > 1;
             let whole_at = self.replica.is_whole(&self.chain).then(|| self.chain.round());
             let reached = self.replica.reached().min(Some(self.chain.round()));
             let durable = self.checkpoints.durable_round(self.chain.layout());
@@ -72,7 +78,14 @@ impl Node {
             }
             council.advance(
                 self.now,
-                &Circumstances { seats: &seats, reached, durable, round_trip },
+                &Circumstances {
+                    seats: &seats,
+                    reached,
+                    durable,
+                    round_trip,
+                    relying: &relying,
+                    resting,
+                },
                 &mut self.effects,
             );
         }
@@ -139,6 +152,9 @@ impl Node {
             self.effects.event(Event::Leading(term.is_some()));
             if term.is_some() {
                 self.change_parent(None, "this station leads the council");
+            } else {
+                // Entries that still wait are of no use, and may be why we no longer lead.
+                self.links.hang_up_backlogged(self.now, &mut self.effects);
             }
             self.pulse_everyone();
         }
@@ -151,7 +167,8 @@ impl Node {
                 self.fence.hear(sealer.tip().horizon(), self.now);
             }
             None if council.is_established() && council.committed_round() == self.chain.round() => {
-                leadership.sealer = Some(Sealer::new(self.now, &self.chain, self.applied_at));
+                leadership.sealer =
+                    Some(Sealer::new(self.now, &self.chain, self.applied_at, self.schedule));
                 self.pulse_everyone();
             }
             None => {}
@@ -166,12 +183,14 @@ impl Node {
     }
 
     pub(super) fn advance_sealing(&mut self) {
-        let Some(schedule) = self.sealer().map(Sealer::schedule) else { return };
+        let Some((schedule, due_at)) = self.sealer().map(|s| (s.schedule(), s.due_at())) else {
+            return;
+        };
         let due = if self.is_in_lockstep() {
             let report = self.report();
             self.step_is_due(schedule.round, &report) && self.may_seal(&report)
         } else {
-            self.effects.is_due(self.now, schedule.at)
+            self.effects.is_due(self.now, due_at)
         };
         if !due {
             return;
@@ -180,9 +199,7 @@ impl Node {
         let report = self.report();
         if !self.may_seal(&report) {
             let sealer = self.leadership.as_mut().and_then(|leadership| leadership.sealer.as_mut());
-            sealer
-                .into_iter()
-                .for_each(|sealer| sealer.postpone(self.now + schedule.period.min(BEAT) / 2));
+            sealer.into_iter().for_each(|sealer| sealer.postpone(self.now + BEAT / 5));
             return;
         }
         let mut amendments = self.amendments(&report);

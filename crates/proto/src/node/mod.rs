@@ -36,6 +36,7 @@ use crate::outbox::{self, Outbox};
 use crate::relay::Relay;
 use crate::replica::{Fragment, Replica};
 use crate::sealer::FIRST_PERIOD;
+use crate::strain::Strain;
 use crate::uplink::Uplink;
 use crate::{
     Chain, Event, File, FragmentId, Genesis, Incarnation, Keys, Link, Message, Micros, Output,
@@ -145,6 +146,7 @@ pub struct Node {
     plan: Plan,
     links: Links,
     uplink: Uplink,
+    strain: Strain,
     children: Children,
     budgets: Budgets,
     conduct: Conduct,
@@ -214,6 +216,7 @@ impl Node {
             barrier: Barrier::default(),
             links: Links::default(),
             uplink: Uplink::new(me, plan.choices(chain.roster(), me)),
+            strain: Strain::default(),
             children: Children::default(),
             budgets: Budgets::default(),
             conduct: Conduct::new(layout.fragments),

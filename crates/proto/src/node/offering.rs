@@ -71,12 +71,12 @@ impl Alarm {
         lead: Micros,
         effects: &mut Effects,
     ) -> Option<(Round, Micros)> {
-        let half = schedule.period / 2;
+        let half = schedule.shortest() / 2;
         let round = schedule.first_open((self.rang_at + half).max(now - half) + lead);
         let at = schedule.close(round) - lead;
         effects.is_due(now, at).then(|| {
             self.rang_at = at;
-            effects.is_due(now, at + schedule.period);
+            effects.is_due(now, at + schedule.shortest());
             (round, at)
         })
     }
@@ -94,7 +94,6 @@ pub(super) struct Cadence {
     logging_times: Recent,
     /// From a round's close here to its seal's arrival.
     loops: Recent,
-    looped_at: Micros,
     /// The offers in a row that have missed their rounds, and when the first did.
     misses: Option<(u32, Micros)>,
 }
@@ -109,14 +108,13 @@ impl Cadence {
             logging: None,
             logging_times: Recent::default(),
             loops: Recent::default(),
-            looped_at: now,
             misses: None,
         }
     }
 
     pub fn handle_synced(&mut self, now: Micros, ticket: Ticket) {
         if let Some((_, due_at)) = self.logging.take_if(|(logging, _)| *logging == ticket) {
-            self.logging_times.push(now - due_at);
+            self.logging_times.push(now, now - due_at);
         }
     }
 
@@ -127,7 +125,7 @@ impl Cadence {
 
     /// From a cut to its seal's arrival, or zero if that is not known yet.
     pub fn loop_s(&self) -> f32 {
-        self.loops.quantile(0.25).map_or(0.0, |span| seconds(span.max(0) + self.lead()))
+        self.loops.lately().map_or(0.0, |span| seconds(span.max(0) + self.lead()))
     }
 
     pub fn just_closed(&self, now: Micros) -> bool {
@@ -268,11 +266,7 @@ impl Node {
     pub(super) fn settle_offers(&mut self, manifest: &[Entry]) {
         let on_schedule = self.fence.has_caught_up(&self.chain) && !self.is_in_lockstep();
         if let Some(schedule) = self.schedule().filter(|_| on_schedule) {
-            // The seals that were missed in an outage come all at once, and count as one delay.
-            if self.now - self.cadence.looped_at >= schedule.period / 2 {
-                self.cadence.loops.push(self.now - schedule.close(self.chain.round()));
-                self.cadence.looped_at = self.now;
-            }
+            self.cadence.loops.push(self.now, self.now - schedule.close(self.chain.round()));
         }
         let outcome = self.outbox.settle(&self.chain, manifest, &mut self.effects);
         // In quarantine, no other parent would do better.

@@ -7,16 +7,27 @@ use crate::children::Child;
 use crate::message::{MAX_DEPTH, MAX_REPORTED};
 use crate::uplink::Situation;
 use crate::{
-    EdgeId, Event, Link, Message, Micros, Ping, Plan, Pulse, Rejection, Report, Round, StationId,
+    EdgeId, Event, Link, MS, Message, Micros, Ping, Plan, Pulse, Rejection, Report, Round,
+    StationId,
 };
+
+/// The longest rounds that a partly trusted station can ask for. It might be pretending.
+const LEAF_MAY_ASK: Micros = 200 * MS;
 
 impl Node {
     pub(super) fn is_parent(&self, peer: StationId, edge: EdgeId) -> bool {
         self.uplink.parent().is_some_and(|parent| parent.station == peer && parent.edge == edge)
     }
 
+    /// A leader rests by resigning, and until then has to serve.
+    fn is_resting(&self) -> bool {
+        self.strain.is_resting(self.now) && self.leadership.is_none()
+    }
+
     fn is_serving(&self) -> bool {
-        self.chain.roster().may_relay(self.me) && self.replica.is_whole(&self.chain)
+        self.chain.roster().may_relay(self.me)
+            && self.replica.is_whole(&self.chain)
+            && !self.is_resting()
     }
 
     /// Our ancestors and then ourselves, and whether the first of them leads.
@@ -39,6 +50,7 @@ impl Node {
             deserted: self.uplink.deserted().map(|relay| (relay, self.me)).into_iter().collect(),
             adopted: Vec::new(),
             accused: self.conduct.accused(self.now).take(MAX_REPORTED).collect(),
+            needs_period: self.strain.need(self.now),
         };
         for (id, child) in self.children.present(self.now) {
             report.merge(&child.report);
@@ -46,6 +58,10 @@ impl Node {
             if !self.chain.roster().is_trusted(id) && sponsor != Some(self.me) {
                 report.merge(&Report { adopted: vec![(id, self.me)], ..Report::default() });
             }
+        }
+        if self.strain.is_choked() {
+            // The children's needs are our doing, and will pass when they leave.
+            report.needs_period = self.strain.need(self.now);
         }
         report
     }
@@ -73,15 +89,27 @@ impl Node {
         guest.note_ping(self.now, ping.sent_at);
         match (ping.tie, &mut guest.child) {
             (Some((edge, report)), Some(child)) if child.edge == edge => {
-                child.report = if self.chain.roster().is_trusted(peer) {
+                // A leaf cannot offer until the leader has heard of its move, so that news does not wait.
+                let trusted = self.chain.roster().is_trusted(peer);
+                let is_new = |pair| !child.report.adopted.contains(pair);
+                let adopts = if trusted {
+                    report.adopted.iter().any(is_new)
+                } else {
+                    child.report.reach == 0
+                };
+                if let Some(parent) = self.uplink.parent().filter(|_| adopts) {
+                    self.links.ping_soon(parent.station);
+                }
+                child.report = if trusted {
                     report
                 } else if report.survey.stations() <= 1 {
-                    Report { reach: 1, survey: report.survey, ..Report::default() }
+                    let needs_period = report.needs_period.min(LEAF_MAY_ASK);
+                    Report { reach: 1, survey: report.survey, needs_period, ..Report::default() }
                 } else {
                     return Err(Rejection::Forbidden("a leaf that reports for others"));
                 };
             }
-            _ => guest.child = None,
+            _ => self.children.release(peer, &mut self.effects),
         }
         self.send_pulse(peer, Some(ping.sent_at));
         self.send_census_outward(peer);
@@ -103,6 +131,9 @@ impl Node {
     pub(super) fn on_pulse(&mut self, peer: StationId, pulse: Pulse) -> Result<(), Rejection> {
         if self.uplink.parent().is_some_and(|parent| parent.station == peer) {
             self.schedule = pulse.schedule.or(self.schedule);
+            if self.replica.is_whole(&self.chain) {
+                self.strain.note_pulse(self.now, pulse.round, self.chain.round(), self.period());
+            }
             if let (Some(asked_at), Some((horizon, age))) = (pulse.echo, pulse.horizon) {
                 self.fence.hear(horizon, asked_at.min(self.now) - age);
             }
@@ -124,6 +155,7 @@ impl Node {
             self.links.ping_soon(parent.station);
         }
         self.asked.clear();
+        self.strain.forget_parent();
         self.cadence.forget_misses();
         self.effects.event(Event::Parent { parent: to, reason });
         self.stirred = true;
@@ -139,8 +171,10 @@ impl Node {
 
     pub(super) fn advance_tree(&mut self) {
         let whole = self.replica.is_whole(&self.chain);
+        let (waiting, children) = self.children.note_backlogs(self.now, &self.effects);
+        self.strain.note_children(self.now, waiting, children);
         if !self.is_serving() {
-            self.children.release_all();
+            self.children.release_all(&mut self.effects);
         }
         if self.leadership.is_none() {
             // Synchronous seals come in bursts after long waits, which is no parent's fault.

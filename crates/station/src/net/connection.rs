@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use relaywood_proto::{Link, Message, Rejection};
@@ -12,6 +13,9 @@ use super::Input;
 use super::greeting::{self, Answer, MAX_GREETING_LEN};
 use super::lanes::{Assembler, Lanes};
 use super::tls::Secured;
+
+const SLOW_WRITE: Duration = Duration::from_millis(20);
+const MIN_BATCH_LEN: usize = 1300;
 
 /// What a connection's task tells the node.
 pub enum News {
@@ -80,13 +84,19 @@ impl Connection {
     }
 
     async fn send(&self, output: &mut (impl AsyncWrite + Unpin)) -> Ended {
-        let mut batch = Vec::new();
+        let (mut batch, mut batch_len) = (Vec::new(), self.batch_len);
         loop {
             batch.clear();
-            let marks = self.queue.lanes.lock().fill(&mut batch, self.batch_len);
+            let marks = self.queue.lanes.lock().fill(&mut batch, batch_len);
             if !batch.is_empty() {
+                let started = Instant::now();
                 output.write_all(&batch).await?;
                 output.flush().await?;
+                // Nothing overtakes a batch, so on a link that turns out slow they must be small.
+                batch_len = match started.elapsed() > SLOW_WRITE {
+                    true => (batch_len / 4).max(MIN_BATCH_LEN),
+                    false => (batch_len + batch.len() / 4).min(self.batch_len),
+                };
             } else if marks == 0 {
                 self.queue.filled.notified().await;
             }

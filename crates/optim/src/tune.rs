@@ -18,6 +18,10 @@ const COLDEST: f32 = 0.01;
 const MOST_REACH: f32 = 150.0;
 /// A velocity far under the wanted speed raises the rate no faster than one this many times under.
 const MOST_SHORTFALL: f32 = 4.0;
+/// For a user of Adam: no weight moves faster than this many times their rate per lag, on average.
+const MOST_ADAM_STEPS: f32 = 5.0;
+/// As in Adam, gradients fainter than this are not scaled up.
+const ADAM_EPSILON: f32 = 1e-8;
 /// The weight of new sums in the whitening, per lag.
 const REFRESH_PER_LAG: f32 = 0.16;
 /// The L2 penalty per input is this, times a power of the loss, over a power of the rows.
@@ -31,6 +35,12 @@ const MOST_DECAY: f32 = 0.3;
 const CLIP_NORMS: f32 = 4.0;
 /// The grid, against the root mean square of a station's update.
 const GRID: f32 = 1.0;
+/// A model with more fragments than this is large: its sweep is set by the size of a sum.
+const MANY_FRAGMENTS: u32 = 8;
+/// What a large model's sum is held to, as a variance in grid steps. That takes 5.4 bits.
+const SUM_VARIANCE: f32 = 100.0;
+/// On a coarser grid than this, an update carries too little.
+const COARSEST_GRID: f32 = 6.0;
 
 /// The shape of a run. Ages and spans are in lags, and speeds in natural norms per lag.
 struct Recipe {
@@ -101,6 +111,10 @@ pub struct Conditions<'a> {
     pub planned_s: f32,
     /// The rate that suits synchronous SGD with momentum 0.9.
     pub sync_rate: f32,
+    /// The rate that suits synchronous Adam, if that is the one that the user knows.
+    pub adam_rate: Option<f32>,
+    /// The grid against the root mean square of an update, if the user has chosen it.
+    pub grid: Option<f32>,
     /// Whether the slowest link sets the length of a sweep.
     pub link_bound: bool,
     /// Set if every round waits for every station. The survey's times are then ignored.
@@ -119,6 +133,16 @@ impl Conditions<'_> {
     fn lag_sweeps(&self) -> f32 {
         let lag = self.survey.typical_lag_s() / self.sweep_s + 0.5;
         if self.lockstep.is_some() { 1.0 } else { lag.max(1.0) }
+    }
+
+    /// The grid, against the root mean square of an update.
+    fn grid(&self) -> f32 {
+        // Rounding adds a variance of 1/6 to a wide update. One that is mostly zeros and ones has a
+        // variance of its mean size, which is 0.8 of its root mean square.
+        let each = SUM_VARIANCE / self.stations as f32;
+        let steps = if each > 1.0 / 3.0 { (each - 1.0 / 6.0).sqrt() } else { each / 0.8 };
+        let for_links = steps.recip().clamp(GRID, COARSEST_GRID);
+        self.grid.unwrap_or(if self.fragments > MANY_FRAGMENTS { for_links } else { GRID })
     }
 
     /// The steps that synchronous training would take in the planned time.
@@ -181,12 +205,17 @@ pub fn step(now: &Conditions, previous: &Step, params: &Params, sum: &[i32], uni
     let speed =
         recipe.speed * params.whitener.natural_norm() * heat / maturity.powf(recipe.slowing_power);
 
+    let (speed, most_reach) = match now.adam_rate.map(|rate| MOST_ADAM_STEPS * rate * heat) {
+        Some(each) => (speed.min(each * (now.fragment_len as f32).sqrt()), each / ADAM_EPSILON),
+        None => (speed, MOST_REACH * now.sync_rate * heat),
+    };
+
     let shortfall = (speed / velocity).min(MOST_SHORTFALL);
     let rate = match previous.rate {
         0.0 => speed / update / lag,
         rate => rate * shortfall.powf((1.0 / (recipe.response * lag)).min(1.0)),
     };
-    let rate = rate.min(MOST_REACH * now.sync_rate * heat / memory);
+    let rate = rate.min(most_reach / memory);
     let gain = rate * unit;
     let next =
         sum_pairs(&params.velocity, sum, |v, s| f64::from(momentum * v + gain * s as f32).powi(2));
@@ -209,7 +238,7 @@ pub fn scale(now: &Conditions, current: Option<Scale>) -> Option<Scale> {
     if norm == 0.0 || current.is_some_and(|scale| (0.6..1.6).contains(&(scale.clip / clip))) {
         return current;
     }
-    Some(Scale { grid: GRID * norm / (now.fragment_len.max(1) as f32).sqrt(), clip })
+    Some(Scale { grid: now.grid() * norm / (now.fragment_len.max(1) as f32).sqrt(), clip })
 }
 
 /// The longest sweep that costs learning next to nothing.

@@ -46,6 +46,8 @@ pub struct Settings {
     pub staleness_bound: Option<u32>,
     /// Updates older than this many sweeps are refused.
     pub refuse_after: Option<u32>,
+    /// The grid, against the root mean square of a station's update.
+    pub grid: Option<f32>,
     /// The length of a round.
     pub round_ms: Option<u32>,
     /// The size of the council.
@@ -81,6 +83,7 @@ impl Settings {
             norm_bound: (norm / 4.0).max(1.0),
             staleness_bound: None,
             refuse_after: None,
+            grid: None,
             round_ms: None,
             council_size: None,
             min_diameter: 0,

@@ -239,6 +239,8 @@ impl Sealer {
             elapsed_s: seconds(now - self.clock_zero),
             planned_s: self.tip.planned_s(desk.settings),
             sync_rate: desk.settings.sync_rate,
+            adam_rate: desk.settings.adam_rate,
+            grid: desk.settings.grid,
             link_bound: self.link_bound,
             lockstep: None,
         };

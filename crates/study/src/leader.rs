@@ -104,6 +104,8 @@ impl Leader {
             elapsed_s: now_s as f32,
             planned_s: self.profile.duration_s as f32,
             sync_rate: self.sync_rate,
+            adam_rate: None,
+            grid: None,
             link_bound: self.profile.bits_per_s.is_some(),
             lockstep: self.profile.lock_step.then_some(tune::Lockstep { speed: 1.0, memory: 1.0 }),
         }

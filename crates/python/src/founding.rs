@@ -1,0 +1,45 @@
+//! A run on one machine, founded in one call.
+
+use std::path::{Path, PathBuf};
+
+use pyo3::prelude::*;
+use relaywood_proto::Trust;
+use relaywood_station::Result;
+use relaywood_station::deploy::{Card, Folder, Founding, Local, Operator};
+
+/// Enrols a station for each address and link speed, founds their run, and has them join it.
+#[pyfunction]
+pub fn found_locally(
+    py: Python,
+    folder: PathBuf,
+    start: PathBuf,
+    stations: Vec<(String, f32)>,
+    planned_s: f32,
+    grid: Option<f32>,
+) -> PyResult<Vec<PathBuf>> {
+    py.detach(|| found(&folder, start, stations, planned_s, grid)).map_err(crate::raise)
+}
+
+fn found(
+    folder: &Path,
+    weights: PathBuf,
+    places: Vec<(String, f32)>,
+    planned_s: f32,
+    grid: Option<f32>,
+) -> Result<Vec<PathBuf>> {
+    let (mut homes, mut stations) = (Vec::new(), Vec::new());
+    for (region, (address, link_mbit)) in (0..).zip(places) {
+        let name = format!("station-{region}");
+        let home = folder.join(&name);
+        let card = Card { name, key: [0; 32], region, address: Some(address), link_mbit };
+        stations
+            .push(Card::load(&Folder::enrol(&home, card, &Local::default())?)?.entry(Trust::Full));
+        homes.push(home);
+    }
+    let founding =
+        Founding { name: "local".to_owned(), stations, weights, sync_rate: None, planned_s };
+    let operator =
+        Operator::found(&folder.join("operator"), founding, |settings| settings.grid = grid)?;
+    homes.iter().try_for_each(|home| Folder::join(home, &operator.invitation()).map(drop))?;
+    Ok(homes)
+}

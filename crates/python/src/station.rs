@@ -1,0 +1,197 @@
+//! The station, as Python sees it.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, TryRecvError};
+
+use parking_lot::Mutex;
+use pyo3::prelude::*;
+use relaywood_proto::{Genesis, Node, UpdateId, Verdict};
+use relaywood_station::deploy::{Architecture, Folder};
+use relaywood_station::{self as station, Receipt, Trainer};
+
+use crate::tensors::{Flat, Readable, Sink, Source, Writable};
+use crate::{Error, raise};
+
+/// An update's id, its state, and the round and age of its verdict.
+type Entry = ((u32, u32, u32), &'static str, Option<u64>, Option<u32>);
+
+/// What was known when the weights were read. It goes back with the gradient taken there.
+#[pyclass(frozen, module = "relaywood._native")]
+pub struct Reading(station::Reading);
+
+/// A running station.
+#[pyclass(frozen, module = "relaywood._native")]
+pub struct Station {
+    station: station::Station,
+    trainer: Mutex<Trainer>,
+    receipts: Mutex<Receiver<Receipt>>,
+    genesis: Arc<Genesis>,
+}
+
+#[pymethods]
+impl Station {
+    #[new]
+    fn new(
+        py: Python,
+        folder: PathBuf,
+        description: &str,
+        weights: Vec<Readable>,
+    ) -> PyResult<Self> {
+        let ours: Architecture =
+            serde_json::from_str(description).map_err(|error| Error::new_err(error.to_string()))?;
+        let weights = Flat::of(&weights)?;
+        py.detach(|| Station::start(&folder, &ours, &weights)).map_err(raise)
+    }
+
+    fn is_large(&self) -> bool {
+        self.trainer.lock().is_large()
+    }
+
+    fn set_rows(&self, py: Python, rows: usize) {
+        py.detach(|| self.trainer.lock().set_rows(rows));
+    }
+
+    /// Writes the weights at which to take a gradient. None until the whole model has arrived.
+    fn read(&self, py: Python, mut weights: Vec<Writable>) -> PyResult<Option<Reading>> {
+        let mut weights = Flat::of_mut(&mut weights)?;
+        let read = || {
+            let mut trainer = self.trainer.lock();
+            trainer.check(weights.len())?;
+            trainer.read_into(|start, values| weights.write(start, values))
+        };
+        Ok(py.detach(read).map_err(raise)?.map(Reading))
+    }
+
+    /// False if the gradient is not finite, and so was left out.
+    fn submit(
+        &self,
+        py: Python,
+        at: &Reading,
+        gradient: Vec<Readable>,
+        loss: f32,
+    ) -> PyResult<bool> {
+        let gradient = Flat::of(&gradient)?;
+        let submit = || {
+            let mut trainer = self.trainer.lock();
+            trainer.check(gradient.len())?;
+            if !gradient.is_finite() {
+                return Ok(false);
+            }
+            trainer.submit_from(&at.0, |range, out| gradient.copy(range, out), loss).map(|()| true)
+        };
+        py.detach(submit).map_err(raise)
+    }
+
+    /// Writes the run's final weights. False until the run has closed and they are all here.
+    fn read_final(&self, py: Python, mut weights: Vec<Writable>) -> PyResult<bool> {
+        let mut weights = Flat::of_mut(&mut weights)?;
+        py.detach(|| self.write_final(&mut weights)).map_err(raise)
+    }
+
+    /// Whether training is over. A node that is busy is not waited for: the next call will tell.
+    fn is_over(&self, py: Python) -> PyResult<bool> {
+        Ok(py.detach(|| self.station.glance(Node::is_over)).map_err(raise)?.unwrap_or(false))
+    }
+
+    /// The fields of `relaywood.Status`, as JSON.
+    fn status(&self, py: Python) -> PyResult<String> {
+        let look = |node: &Node| (node.chain().roster().size(), self.progress(node));
+        let both = py.detach(|| Ok((self.station.status()?, self.station.inspect(look)?)));
+        let (status, (stations, progress)) = both.map_err(raise)?;
+        let fields = serde_json::json!({
+            "round": status.node.round.0,
+            "stations": stations,
+            "progress": progress,
+            "connected": status.node.rooted,
+            "whole": status.node.whole,
+            "children": status.node.children,
+            "steps": status.steps,
+            "accepted": status.accepted,
+            "waiting": status.node.waiting,
+            "sent_bytes": status.sent_bytes,
+            "received_bytes": status.received_bytes,
+            "trouble": status.trouble.or(status.join_failure),
+        });
+        Ok(fields.to_string())
+    }
+
+    fn receipts(&self, py: Python) -> PyResult<Vec<Entry>> {
+        py.detach(|| {
+            let mut receipts = self.receipts.lock();
+            let mut entries = Vec::new();
+            loop {
+                match receipts.try_recv() {
+                    Ok(receipt) => entries.push(entry(receipt)),
+                    // A station that still runs cuts off only a reader that has fallen behind.
+                    Err(TryRecvError::Disconnected) if self.station.status().is_ok() => {
+                        *receipts = self.station.receipts();
+                        return Err(Error::new_err(
+                            "too many receipts went unread, and were dropped; the station's record \
+                             has them all, and the next call gives those from now on",
+                        ));
+                    }
+                    Err(_) => return Ok(entries),
+                }
+            }
+        })
+    }
+
+    fn stop(&self, py: Python) -> PyResult<()> {
+        py.detach(|| self.station.stop()).map_err(raise)
+    }
+}
+
+impl Station {
+    fn start(folder: &Path, ours: &Architecture, weights: &Flat<Source>) -> station::Result<Self> {
+        let folder = Folder::open(folder)?;
+        folder.architecture().check(ours)?;
+        let mut config = folder.config()?;
+        if config.weights.is_none() && !folder.has_checkpoint() {
+            // These are used only if they are the run's first weights, and then save fetching those.
+            let mut first = Vec::with_capacity(weights.len());
+            weights.copy(0..weights.len(), &mut first);
+            config.weights = Some(first);
+        }
+        let station = station::Station::start(config)?;
+        Ok(Station {
+            trainer: Mutex::new(station.trainer()),
+            receipts: Mutex::new(station.receipts()),
+            genesis: folder.genesis().clone(),
+            station,
+        })
+    }
+
+    fn progress(&self, node: &Node) -> f32 {
+        let planned_s = node.chain().planned_s(&self.genesis.settings).max(1e-3);
+        node.chain().head().map_or(0.0, |seal| seal.elapsed_ms as f32 / 1e3 / planned_s).min(1.0)
+    }
+
+    fn write_final(&self, weights: &mut Flat<Sink>) -> station::Result<bool> {
+        self.trainer.lock().check(weights.len())?;
+        let parts = self.station.inspect(|node| {
+            let layout = node.chain().layout().clone();
+            let parts = layout.fragment_ids().map(|fragment| node.params(fragment).cloned());
+            let parts = parts.collect::<Option<Vec<_>>>();
+            Some((layout, parts.filter(|_| node.chain().books().mandate.closed)?))
+        })?;
+        let Some((layout, parts)) = parts else { return Ok(false) };
+        for (fragment, params) in layout.fragment_ids().zip(parts) {
+            layout.scatter_with(fragment, params.weights(), |at, strip| weights.write(at, strip));
+        }
+        Ok(true)
+    }
+}
+
+fn entry(receipt: Receipt) -> Entry {
+    let name = |id: UpdateId| (id.origin.0, id.incarnation.0, id.sequence);
+    match receipt {
+        Receipt::Accepted(id) => (name(id), "accepted", None, None),
+        Receipt::Settled { id, outcome: None } => (name(id), "sealed", None, None),
+        Receipt::Settled { id, outcome: Some((round, verdict)) } => match verdict {
+            Verdict::Full => (name(id), "applied", Some(round.0), None),
+            Verdict::DownWeighted { age } => (name(id), "down-weighted", Some(round.0), Some(age)),
+            Verdict::Refused { age } => (name(id), "refused", Some(round.0), Some(age)),
+        },
+    }
+}

@@ -1,0 +1,27 @@
+"""Train one PyTorch model on many uneven, unreliable machines, with no central server.
+
+    optimizer = relaywood.Optimizer(model, torch.optim.AdamW(model.parameters()), "station/")
+    for x, y in optimizer.repeat(loader):
+        optimizer.zero_grad()
+        loss_fn(model(x), y).backward()
+        optimizer.step()
+    optimizer.finish()
+
+`docs/python.md` is the guide.
+"""
+
+from ._founding import found_locally, save
+from ._native import Error, MismatchError
+from ._news import Receipt, Status, UpdateId
+from ._optimizer import Optimizer
+
+__all__ = [
+    "Error",
+    "MismatchError",
+    "Optimizer",
+    "Receipt",
+    "Status",
+    "UpdateId",
+    "found_locally",
+    "save",
+]

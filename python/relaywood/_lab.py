@@ -1,0 +1,167 @@
+"""Runs a training script as the stations of `relaywood lab run`.
+
+The lab starts one host, which imports torch and then
+forks a copy of the script for each connection. The lab's own processes hold the stations, so
+that its faults and attacks apply unchanged, and a copy only takes gradients or scores models.
+
+Every message is a little-endian u32 that gives its length, and then that many bytes:
+
+- From the lab, first: JSON with `rank`, `stations`, `seed` and, for the judge, `start`.
+- To a trainer: the weights as f32. It answers with its loss, its number of rows and its gradient.
+- The judge writes the model to `start`, and sends an empty message. It then answers weights with
+  their score, NaN if the script has no `score` function.
+"""
+
+from __future__ import annotations
+
+import json
+import math
+import os
+import random
+import runpy
+import select
+import signal
+import socket
+import struct
+import sys
+from dataclasses import dataclass
+from typing import NoReturn
+
+import numpy as np
+import torch
+from torch import Tensor
+
+from ._model import Model
+from ._native import Error
+from ._news import Receipt, Status
+
+
+@dataclass
+class Connection:
+    """This copy's line to the lab."""
+
+    line: socket.socket
+    #: Where to write the model, if this copy is the judge.
+    start: str | None = None
+
+    def send(self, message: bytes) -> None:
+        try:
+            self.line.sendall(struct.pack("<I", len(message)) + message)
+        except ConnectionError:
+            _die()
+
+    def receive(self) -> bytearray:
+        return self._read(struct.unpack("<I", self._read(4))[0])
+
+    def _read(self, size: int) -> bytearray:
+        message = bytearray(size)
+        unread = memoryview(message)
+        while unread:
+            try:
+                unread = unread[self.line.recv_into(unread) or _die() :]
+            except ConnectionError:
+                _die()
+        return message
+
+    def receive_weights(self, model: Model) -> None:
+        weights = torch.frombuffer(self.receive(), dtype=torch.float32)
+        parameters = [trained.parameter.detach() for trained in model.trained]
+        parts = weights.split_with_sizes([parameter.numel() for parameter in parameters])
+        for parameter, part in zip(parameters, parts, strict=True):
+            parameter.copy_(part.view(parameter.shape))
+
+
+#: Set in the copies that the host forks.
+connection: Connection | None = None
+
+
+def _die() -> NoReturn:
+    """The station was killed, or the run is over."""
+    sys.stdout.flush()
+    os._exit(0)
+
+
+class Station:
+    """Stands for a station that lives in one of the lab's processes."""
+
+    def __init__(self, lab: Connection, model: Model) -> None:
+        self._lab = lab
+        self._model = model
+        self._rows = 0
+        lab.send(model.describe().encode())
+        lab.receive_weights(model)
+
+    def step(self, gradients: list[Tensor | None], loss: float) -> None:
+        self._model.add_weight_decay(gradients, int(os.environ["WORLD_SIZE"]))
+        parts = [torch.tensor([loss, self._rows])]
+        for trained, gradient in zip(self._model.trained, gradients, strict=True):
+            dense = torch.zeros_like(trained.parameter) if gradient is None else gradient.to_dense()
+            parts.append(dense.detach().to("cpu", torch.float32).flatten())
+        self._lab.send(torch.cat(parts).numpy().tobytes())
+        self._lab.receive_weights(self._model)
+
+    def set_rows(self, rows: int) -> None:
+        self._rows = rows
+
+    def is_running(self) -> bool:
+        return True
+
+    def status(self) -> Status:
+        raise Error("in the lab, a station's status is shown by `relaywood status`")
+
+    def receipts(self) -> list[Receipt]:
+        raise Error("in the lab, a station's receipts are printed by `relaywood lab history`")
+
+    def finish(self, timeout_s: float) -> None:
+        self.close()
+
+    def close(self) -> None:
+        self._lab.send(b"")
+        _die()
+
+
+def join(lab: Connection, model: Model) -> Station:
+    """Takes this copy's place in the lab. The judge never returns to its script."""
+    if lab.start is None:
+        return Station(lab, model)
+    model.save(lab.start)
+    lab.send(b"")
+    score = getattr(sys.modules["__main__"], "score", lambda _: math.nan)
+    model.module.eval()
+    while True:
+        lab.receive_weights(model)
+        with torch.no_grad():
+            lab.send(struct.pack("<f", float(score(model.module))))
+
+
+def _run_copy(line: socket.socket, command: list[str]) -> None:
+    global connection
+    connection = Connection(line)
+    briefing = json.loads(connection.receive())
+    connection.start = briefing["start"]
+    os.environ.update(RANK=str(briefing["rank"]), WORLD_SIZE=str(briefing["stations"]))
+    # Every fork starts with the host's generators, and would draw the same minibatches.
+    random.seed(briefing["seed"])
+    np.random.seed(briefing["seed"] % 2**32)
+    torch.manual_seed(briefing["seed"])
+    sys.argv = command
+    sys.path[0] = os.path.dirname(os.path.abspath(command[0]))
+    runpy.run_path(command[0], run_name="__main__")
+    connection.send(b"")
+
+
+def host(address: str, command: list[str]) -> None:
+    """Forks a copy of the script for each connection, until the lab closes standard input."""
+    # Building the first optimizer imports a good deal more of torch. Do that once, for all.
+    torch.optim.SGD([torch.zeros(1, requires_grad=True)])
+    door = socket.socket(socket.AF_UNIX)
+    door.bind(address)
+    door.listen(1024)
+    signal.signal(signal.SIGCHLD, signal.SIG_IGN)
+    while door in select.select([door, sys.stdin], [], [])[0]:
+        line, _ = door.accept()
+        if os.fork() == 0:
+            door.close()
+            signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+            return _run_copy(line, command)
+        line.close()

@@ -1,0 +1,186 @@
+"""What Relaywood needs to know about a model and the optimizer that its user chose for it."""
+
+from __future__ import annotations
+
+import hashlib
+import json
+import math
+import os
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import numpy.typing as npt
+import safetensors.torch
+import torch
+from torch import Tensor, nn
+
+Array = npt.NDArray[Any]
+Location = str | os.PathLike[str]
+
+
+@dataclass(frozen=True)
+class Trained:
+    """A parameter that the run trains."""
+
+    #: Its keys in the `state_dict`. A tied parameter has several.
+    names: list[str]
+    parameter: nn.Parameter
+    weight_decay: float
+
+
+class Model:
+    """A module, with its tensors sorted into trained ones, frozen ones and buffers."""
+
+    def __init__(self, module: nn.Module, optimizer: torch.optim.Optimizer) -> None:
+        if not isinstance(optimizer, torch.optim.SGD | torch.optim.Adam | torch.optim.AdamW):
+            kind = type(optimizer).__name__
+            raise TypeError(f"Relaywood stands in for SGD, Adam or AdamW, not {kind}")
+        if any(group.get("maximize") for group in optimizer.param_groups):
+            raise ValueError("Relaywood only minimises: negate the loss, and drop `maximize`")
+        self.module = module
+        self.optimizer = optimizer
+        #: Whether weight decay acts on the weights, as in AdamW, and not through the gradient.
+        self.decoupled = isinstance(optimizer, torch.optim.AdamW) or bool(
+            optimizer.defaults.get("decoupled_weight_decay")
+        )
+
+        groups = {p: group for group in optimizer.param_groups for p in group["params"]}
+        names: dict[nn.Parameter, list[str]] = {}
+        for name, parameter in module.named_parameters(remove_duplicate=False):
+            names.setdefault(parameter, []).append(name)
+        if strays := [p for p in groups if p not in names]:
+            raise ValueError(f"the optimizer holds {len(strays)} tensor(s) that the model does not")
+
+        self.trained: list[Trained] = []
+        self.frozen: dict[str, Tensor] = {}
+        for parameter, keys in sorted(names.items(), key=lambda item: sorted(item[1])):
+            if not (parameter.requires_grad and parameter in groups):
+                self.frozen[min(keys)] = parameter
+            elif parameter.is_floating_point():
+                decay = float(groups[parameter]["weight_decay"])
+                self.trained.append(Trained(sorted(keys), parameter, decay))
+            else:
+                raise TypeError(f"{keys[0]} is {parameter.dtype}; Relaywood trains real numbers")
+        if not self.trained:
+            raise ValueError("the model has no parameter to train")
+
+    def describe(self) -> str:
+        """All that must be the same at every station, as a run's settings hold it."""
+        groups = self.optimizer.param_groups
+        # A scheduler that was built first has already scaled `lr`.
+        rate = max(float(group.get("initial_lr", group["lr"])) for group in groups)
+        notes = {"the optimizer": type(self.optimizer).__name__, "lr": f"{rate:g}"}
+        if isinstance(self.optimizer, torch.optim.SGD):
+            momentum, dampening = groups[0]["momentum"], groups[0]["dampening"]
+            notes["momentum"] = f"{momentum:g}"
+            # The rate that goes as far with a momentum of 0.9.
+            rates = {"sgd": rate * (1 - dampening) * 0.1 / (1 - momentum)}
+        else:
+            rates = {"adam": rate}
+        decays = sorted({trained.weight_decay for trained in self.trained})
+        notes["weight_decay"] = " and ".join(f"{decay:g}" for decay in decays)
+        for name, tensor in self.frozen.items():
+            notes[f"the checksum of frozen {name}"] = _checksum(tensor)
+        tensors = [
+            {"name": t.names[0], "shape": list(t.parameter.shape), "aliases": t.names[1:]}
+            for t in self.trained
+        ]
+        return json.dumps({"tensors": tensors, "notes": notes, "rate": rates})
+
+    def save(self, path: Location) -> None:
+        """Writes the whole `state_dict`, marked so that a run can be founded from it."""
+        save_tensors(self.module.state_dict(), path, {"relaywood": self.describe()})
+
+    def add_weight_decay(self, gradients: list[Tensor | None], stations: int) -> None:
+        """Adds the pull of weight decay to the gradients, in place."""
+        for index, (trained, gradient) in enumerate(zip(self.trained, gradients, strict=True)):
+            if gradient is None or not trained.weight_decay or not gradient.numel():
+                continue
+            gradients[index] = gradient = _plain(gradient)
+            decay = trained.weight_decay
+            if self.decoupled:
+                # AdamW weighs the decay against the size of the whole cluster's gradient.
+                decay *= float(gradient.norm()) / math.sqrt(gradient.numel() * stations)
+            gradient.add_(trained.parameter.detach().cpu(), alpha=decay)
+
+    def buffers(self) -> dict[str, Tensor]:
+        """The entries of the `state_dict` that are not parameters."""
+        entries = self.module.state_dict(keep_vars=True).items()
+        return {name: entry for name, entry in entries if not isinstance(entry, nn.Parameter)}
+
+    def restore_buffers(self, path: Path) -> None:
+        """Takes up the buffers as they were when this station last saved them."""
+        saved = safetensors.torch.load_file(path)
+        for name, buffer in self.module.named_buffers():
+            if name in saved and saved[name].shape == buffer.shape:
+                buffer.copy_(saved[name])
+
+
+class Weights:
+    """The trained parameters as flat arrays that the station can write.
+
+    An f32 or bf16 parameter in main memory is written where it lies. Any other goes through a copy.
+    """
+
+    def __init__(self, model: Model) -> None:
+        self._parameters = [trained.parameter for trained in model.trained]
+        self._copies: dict[int, Tensor] = {}
+
+    def arrays(self) -> list[Array]:
+        """One array for each parameter. Follow writes to them with `flush`."""
+        return [as_array(self._copies.get(i, p)) for i, p in self._staged()]
+
+    def flush(self) -> None:
+        """Carries what was written to the copies over to their parameters."""
+        for index, copy in self._copies.items():
+            self._parameters[index].detach().copy_(copy)
+
+    def _staged(self) -> list[tuple[int, nn.Parameter]]:
+        # Checked each time, since `model.to(...)` replaces a parameter's storage.
+        for index, parameter in enumerate(self._parameters):
+            if index not in self._copies and not _is_plain(parameter):
+                self._copies[index] = _plain(parameter)
+        return list(enumerate(self._parameters))
+
+
+def as_array(tensor: Tensor) -> Array:
+    """A flat view of the tensor if it is plain, and otherwise of a copy. bf16 comes as its bits."""
+    flat = _plain(tensor).view(-1)
+    return (
+        flat.numpy() if flat.dtype == torch.float32 else flat.view(torch.int16).numpy().view("u2")
+    )
+
+
+def save_tensors(tensors: dict[str, Any], path: Location, notes: dict[str, str] | None) -> None:
+    """Writes safetensors so that a crash leaves the old file or the new one."""
+    seen: set[int] = set()
+    unshared = {}
+    for name, tensor in tensors.items():
+        if isinstance(tensor, Tensor):
+            tensor = tensor.detach().cpu().contiguous()
+            storage = tensor.untyped_storage().data_ptr()
+            unshared[name] = tensor.clone() if storage in seen else tensor
+            seen.add(storage)
+    draft = f"{os.fspath(path)}.new"
+    safetensors.torch.save_file(unshared, draft, notes)
+    with open(draft, "rb") as file:
+        os.fsync(file.fileno())
+    os.replace(draft, path)
+
+
+def _is_plain(tensor: Tensor) -> bool:
+    known = tensor.dtype in (torch.float32, torch.bfloat16)
+    return known and tensor.is_cpu and not tensor.is_sparse and tensor.is_contiguous()
+
+
+def _plain(tensor: Tensor) -> Tensor:
+    if _is_plain(tensor):
+        return tensor.detach()
+    return tensor.detach().to_dense().to("cpu", torch.float32).contiguous()
+
+
+def _checksum(tensor: Tensor) -> str:
+    # At bf16's precision, so that a station may keep its frozen weights in either type.
+    rounded = tensor.detach().to("cpu", torch.bfloat16).contiguous()
+    return hashlib.sha256(as_array(rounded).data).hexdigest()[:12]

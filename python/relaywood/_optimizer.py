@@ -1,0 +1,123 @@
+"""The stand-in for a `torch.optim` optimizer."""
+
+from __future__ import annotations
+
+import math
+import os
+import warnings
+from collections.abc import Callable, Iterable, Iterator, Sized
+from pathlib import Path
+from types import TracebackType
+from typing import Any, Self, TypeVar
+
+import torch
+from torch import Tensor, nn
+
+from . import _lab
+from ._model import Location, Model
+from ._native import Error
+from ._news import Receipt, Status
+from ._station import Station
+
+Batch = TypeVar("Batch")
+
+
+class Optimizer(torch.optim.Optimizer):
+    """Makes this process a station of a run, and trains `model` together with the others.
+
+    `optimizer` is the SGD, Adam or AdamW that would have trained the model alone. It is never
+    stepped: it says which parameters to train, at what rate and with what weight decay.
+
+    `folder` is the station's folder, by default `$RELAYWOOD_STATION`. The call returns once the
+    model holds the run's weights, and logs what it is waiting for until then. It raises
+    `MismatchError` if the model or the optimizer is not the run's.
+    """
+
+    def __init__(
+        self, model: nn.Module, optimizer: torch.optim.Optimizer, folder: Location | None = None
+    ) -> None:
+        self._model = Model(model, optimizer)
+        super().__init__(optimizer.param_groups, optimizer.defaults)
+        self._rates: list[float] | None = [float(group["lr"]) for group in self.param_groups]
+        self._station: Station | _lab.Station
+        if _lab.connection:
+            self._station = _lab.join(_lab.connection, self._model)
+        elif folder := folder or os.environ.get("RELAYWOOD_STATION"):
+            self._station = Station(Path(folder), self._model)
+        else:
+            raise Error("name this station's folder, as `folder=` or in $RELAYWOOD_STATION")
+
+    def step(
+        self, closure: Callable[[], Any] | None = None, *, loss: Tensor | float | None = None
+    ) -> Any:
+        """Hands over the gradients, and moves the model to where the next ones should be taken.
+
+        It never waits for the network. Afterwards every `.grad` is None. A step whose gradients are
+        not all finite is left out, with a warning. Giving the `loss` puts it on the status page.
+        """
+        if closure is not None:
+            with torch.enable_grad():
+                loss = closure()
+        self._check_rates()
+        gradients = [trained.parameter.grad for trained in self._model.trained]
+        for trained in self._model.trained:
+            trained.parameter.grad = None
+        value = loss.item() if isinstance(loss, Tensor) else loss
+        self._station.step(gradients, math.nan if value is None else value)
+        return loss
+
+    @property
+    def running(self) -> bool:
+        """False once the run's planned time is up, or its operator has finished it."""
+        return self._station.is_running()
+
+    def repeat(self, loader: Iterable[Batch]) -> Iterator[Batch]:
+        """Goes through `loader` again and again, for as long as the run lasts."""
+        if isinstance(dataset := getattr(loader, "dataset", None), Sized):
+            self._station.set_rows(len(dataset))
+        while self.running:
+            empty = True
+            for batch in loader:
+                if not self.running:
+                    return
+                empty = False
+                yield batch
+            if empty:
+                raise ValueError("the loader is empty, or can be gone through only once")
+
+    def receipts(self) -> list[Receipt]:
+        """What has become of this station's updates since the last call."""
+        return self._station.receipts()
+
+    def status(self) -> Status:
+        """How this station is doing."""
+        return self._station.status()
+
+    def finish(self, timeout_s: float | None = None) -> None:
+        """Waits for the run to end, puts its final weights in the model, and closes the station.
+
+        Until then the station goes on relaying for the others. After `timeout_s` it raises
+        `TimeoutError`, and stays open.
+        """
+        self._station.finish(math.inf if timeout_s is None else timeout_s)
+
+    def close(self) -> None:
+        """Leaves the run now. Starting again from the same folder resumes, and loses nothing that
+        was accepted. This also happens at exit, on Ctrl-C and on SIGTERM."""
+        self._station.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(
+        self,
+        kind: type[BaseException] | None,
+        error: BaseException | None,
+        trace: TracebackType | None,
+    ) -> None:
+        self.close()
+
+    def _check_rates(self) -> None:
+        if self._rates and self._rates != [group["lr"] for group in self.param_groups]:
+            self._rates = None
+            warnings.warn("the run has its own schedule: changes to lr do nothing", stacklevel=4)

@@ -1,0 +1,151 @@
+"""A station's life inside a training process: receipts, signals, crashes and a silent network."""
+
+import json
+import signal
+import subprocess
+import sys
+import time
+from collections import Counter
+
+import pytest
+import torch
+from torch import nn
+
+import relaywood
+
+
+def build():
+    model = nn.Sequential(nn.Linear(4, 4), nn.BatchNorm1d(4), nn.Linear(4, 1))
+    return model, torch.optim.SGD(model.parameters(), lr=0.01, momentum=0.9)
+
+
+def step(model, optimizer):
+    x = torch.randn(16, 4)
+    (model(x) - x[:, :1]).square().mean().backward()
+    optimizer.step()
+    time.sleep(0.005)
+
+
+def step_until(stations, done):
+    deadline_s = time.monotonic() + 120
+    while not done():
+        assert time.monotonic() < deadline_s
+        for station in stations:
+            step(*station)
+
+
+def test_each_accepted_update_gets_one_verdict(start):
+    [(model, optimizer)] = start(build, planned_s=2)
+    step_until([(model, optimizer)], lambda: not optimizer.running)
+    optimizer.finish(timeout_s=120)
+    receipts = optimizer.receipts()
+    accepted = [receipt.update for receipt in receipts if receipt.state == "accepted"]
+    verdicts = [receipt for receipt in receipts if receipt.state != "accepted"]
+    assert accepted and sorted(verdict.update for verdict in verdicts) == sorted(set(accepted))
+    assert all(verdict.round for verdict in verdicts)
+    assert optimizer.receipts() == []
+
+
+def test_a_station_that_is_alone_keeps_stepping_and_logging(start):
+    ours, *others = stations = start(build, stations=3)
+    optimizer = ours[1]
+    step_until(stations, lambda: optimizer.status().accepted > 0)
+    for _, other in others:
+        other.close()
+    step_until([ours], lambda: optimizer.status().waiting >= 5)
+    with pytest.raises(TimeoutError, match="waiting for the run to close"):
+        optimizer.finish(timeout_s=0.1)
+
+
+def test_a_gradient_that_is_not_finite_is_left_out(start):
+    [(model, optimizer)] = start(build)
+    (model(torch.randn(2, 4)).sum() * torch.inf).backward()
+    with pytest.warns(UserWarning, match="NaN"):
+        optimizer.step()
+    assert optimizer.status().steps == 0
+
+
+def test_a_scheduler_is_told_that_it_does_nothing(start):
+    [(model, optimizer)] = start(build)
+    scheduler = torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.5)
+    step(model, optimizer)
+    scheduler.step()
+    with pytest.warns(UserWarning, match="its own schedule"):
+        step(model, optimizer)
+
+
+def test_a_folder_in_use_or_a_closed_station_is_an_error(start, tmp_path):
+    [(model, optimizer)] = start(build)
+    with pytest.raises(relaywood.Error, match="another station is using"):
+        relaywood.Optimizer(*build(), tmp_path / "station-0")
+    optimizer.close()
+    assert not optimizer.running
+    with pytest.raises(relaywood.Error, match="has stopped"):
+        step(model, optimizer)
+
+
+def launch(folder):
+    """This file as a training script. Each line that it prints is a receipt."""
+    script = [sys.executable, __file__, folder]
+    return subprocess.Popen(script, stdout=subprocess.PIPE, bufsize=0)
+
+
+@pytest.mark.parametrize(("number", "status"), [(signal.SIGINT, -2), (signal.SIGTERM, 143)])
+def test_a_signal_stops_the_station_cleanly_and_it_resumes(tmp_path, number, status):
+    [folder] = relaywood.found_locally(*build(), tmp_path, stations=1, planned_s=600)
+    with launch(folder) as process:
+        rounds = (json.loads(line)["round"] for line in process.stdout)
+        reached = next(round for round in rounds if round)
+        process.send_signal(number)
+        process.communicate(timeout=60)
+    assert process.returncode == status
+    # Only a clean stop saves the buffers this early.
+    model, inner = build()
+    with relaywood.Optimizer(model, inner, folder) as optimizer:
+        assert optimizer.status().round >= reached
+        assert model[1].num_batches_tracked > 0
+
+
+def history(command, folder):
+    """A station's record, read as that of a lab run's only station."""
+    (folder / "stations").mkdir()
+    (folder / "stations/0000").symlink_to(folder)
+    return map(
+        json.loads, subprocess.check_output([command, "lab", "history", folder]).splitlines()
+    )
+
+
+def test_what_was_accepted_before_a_kill_is_sealed_once(tmp_path, command):
+    folders = relaywood.found_locally(*build(), tmp_path, stations=3, planned_s=20)
+    processes = [launch(folder) for folder in folders]
+    try:
+        lines = [processes[0].stdout.readline() for _ in range(21)]
+        processes[0].kill()
+        lines += processes[0].communicate()[0].splitlines()
+        processes[0] = launch(folders[0])
+        for process in processes:
+            lines += process.communicate(timeout=180)[0].splitlines()
+            assert process.returncode == 0
+    finally:
+        for process in processes:
+            process.kill()
+    updates = [r["update"] for r in map(json.loads, lines) if r["state"] == "accepted"]
+    assert len({(origin, incarnation) for origin, incarnation, _ in updates}) == 4
+
+    sealed = Counter()
+    for line in history(command, folders[1]):
+        if line["event"] == "applied":
+            sealed.update(line["full"] + [e["id"] for e in line["down_weighted"] + line["refused"]])
+    assert {str(relaywood.UpdateId(*update)) for update in updates} <= sealed.keys()
+    assert set(sealed.values()) == {1}
+
+
+if __name__ == "__main__":
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    model, optimizer = build()
+    optimizer = relaywood.Optimizer(model, optimizer, sys.argv[1])
+    while optimizer.running:
+        step(model, optimizer)
+        for receipt in optimizer.receipts():
+            print(json.dumps(vars(receipt)), flush=True)
+    optimizer.finish()

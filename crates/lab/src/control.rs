@@ -2,7 +2,6 @@
 
 use std::io::{self, Read, Write};
 use std::os::unix::net::UnixStream;
-use std::path::PathBuf;
 use std::sync::Arc;
 
 use relaywood_proto::{Genesis, Round};
@@ -13,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::folder::Folder;
 use crate::network::Addresses;
 use crate::scenario::Attack;
+use crate::workload::Assignment;
 
 /// The shape of the model.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -34,9 +34,7 @@ pub struct Briefing {
     pub lab_pid: u32,
     pub genesis: Arc<Genesis>,
     pub folder: Folder,
-    pub data: PathBuf,
-    pub shape: Shape,
-    pub batch: usize,
+    pub assignment: Assignment,
     pub seed: u64,
     pub steps_per_s: Vec<f64>,
     pub addresses: Addresses,

@@ -45,6 +45,10 @@ impl Folder {
         self.0.join(name)
     }
 
+    pub fn initial(&self) -> PathBuf {
+        self.file("initial.safetensors")
+    }
+
     pub fn panel(&self) -> PathBuf {
         self.file("stations/panel")
     }

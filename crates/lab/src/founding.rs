@@ -13,6 +13,7 @@ use crate::faults::Script;
 use crate::folder::Folder;
 use crate::network::Addresses;
 use crate::scenario::{Draw, Scenario};
+use crate::workload::Workload;
 use crate::{Options, cluster};
 
 /// Every station holds several copies of the model, and they all share one machine.
@@ -21,7 +22,7 @@ const MAX_PARAMETERS_IN_ALL: usize = 1 << 32;
 /// A run that is ready to start.
 pub struct Founding {
     pub briefing: Briefing,
-    pub task: Task,
+    pub workload: Workload,
     pub draws: Vec<Draw>,
     pub script: Script,
     /// These keep other labs off the run's addresses and out of its folder.
@@ -55,20 +56,14 @@ impl Founding {
     /// Makes the data, the keys, the genesis and every station's first disk.
     pub fn new(scenario: &Scenario, options: &Options) -> Result<Founding> {
         cluster::allow_descriptors(scenario.stations.count)?;
-        let (task, shape) = load_task(scenario)?;
         let folder = Folder(options.out.clone());
-        let claim = folder.claim(scenario.data.path.is_none())?;
-        let data = scenario.data.path.clone().unwrap_or(folder.file("data"));
-        if scenario.data.path.is_none() {
-            task.save(&data)?;
-        }
+        let claim = folder.claim(scenario.data.path.is_none() && scenario.script.is_none())?;
+        let (workload, weights) = Workload::new(scenario, &folder)?;
         let (addresses, lease) = Addresses::lease()?;
         let draws = scenario.draws();
         let identities: Vec<_> = draws.iter().map(|_| Identity::generate()).collect();
         let roster = roster(&draws, &identities, addresses);
-        let weights = shape.mlp().init(scenario.seed);
-        shape.mlp().export(&weights, &folder.file("initial.safetensors"))?;
-        let settings = settings(scenario, &weights, &shape.mlp().shapes(), &roster);
+        let settings = adjusted(workload.settings(scenario, &weights, &roster)?, scenario);
 
         let found = |absent: &[usize]| {
             let present = |id: StationId| !absent.contains(&id.index());
@@ -89,9 +84,7 @@ impl Founding {
             lab_pid: std::process::id(),
             genesis,
             folder,
-            data,
-            shape,
-            batch: scenario.model.batch,
+            assignment: workload.assignment(scenario),
             seed: scenario.seed,
             steps_per_s: draws.iter().map(|draw| draw.steps_per_s).collect(),
             addresses,
@@ -100,7 +93,7 @@ impl Founding {
             with_heard: options.with_heard,
             monitors,
         };
-        Ok(Founding { briefing, task, draws, script, _leases: (lease, claim) })
+        Ok(Founding { briefing, workload, draws, script, _leases: (lease, claim) })
     }
 }
 
@@ -116,19 +109,12 @@ fn roster(draws: &[Draw], identities: &[Identity], addresses: Addresses) -> Rost
     Roster(draws.iter().enumerate().map(station).collect())
 }
 
-fn settings(
-    scenario: &Scenario,
-    weights: &[f32],
-    shapes: &[[usize; 2]],
-    roster: &Roster,
-) -> Settings {
-    let Scenario { limits, protocol, model, .. } = scenario;
-    let mut settings = Settings::new(weights, shapes, roster, model.lr, scenario.duration_s as f32);
-    settings.model = format!("an MLP with hidden layers {:?}", model.hidden);
-    settings.layout = relaywood_proto::Layout::new(
-        shapes,
-        protocol.fragments.unwrap_or(settings.layout.fragments),
-    );
+/// The product's settings, with what the scenario changes.
+fn adjusted(mut settings: Settings, scenario: &Scenario) -> Settings {
+    let Scenario { limits, protocol, .. } = scenario;
+    if let Some(fragments) = protocol.fragments {
+        settings.layout = relaywood_proto::Layout::new(settings.layout.shapes(), fragments);
+    }
     settings.norm_bound = limits.norm_bound.unwrap_or(settings.norm_bound);
     settings.staleness_bound = limits.staleness_bound;
     settings.refuse_after = limits.refuse_after;

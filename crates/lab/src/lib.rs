@@ -17,11 +17,13 @@ mod founding;
 mod history;
 mod network;
 mod panel;
+mod python;
 mod report;
 mod run;
 pub mod scenario;
 mod stats;
 mod worker;
+mod workload;
 
 use std::path::PathBuf;
 

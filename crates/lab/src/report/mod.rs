@@ -92,7 +92,8 @@ impl Report {
         let accuracy =
             Spread::from_iter(models.accuracies.iter().copied().map(f64::from)).p50 as f32;
         let (baseline, gossip) = run_baselines(scenario, options, founding);
-        let baseline_accuracy = baseline.as_ref().map(|baseline| baseline.accuracy);
+        let given = scenario.script.as_ref().and_then(|script| script.baseline);
+        let baseline_accuracy = baseline.as_ref().map(|baseline| baseline.accuracy).or(given);
         let (fragments, norm_bound) =
             (genesis.settings.layout.fragments, genesis.settings.norm_bound);
         let audit = Audit::of(&Evidence {
@@ -117,7 +118,7 @@ impl Report {
             live_stations: seen.live.iter().filter(|live| **live).count(),
             diameter: Spread::from_iter(seen.watch.diameters.iter().copied()).p50 as u32,
             rounds: records.seals().next_back().map_or(0, |seal| seal.round.0),
-            parameters: founding.briefing.shape.mlp().parameters(),
+            parameters: genesis.settings.layout.parameters,
             fragments,
             startup_s: seen.startup_s,
             drain_s: seconds(seen.halt_us, seen.end_us),
@@ -165,7 +166,8 @@ fn run_baselines(
     options: &Options,
     founding: &Founding,
 ) -> (Option<Outcome>, Option<Outcome>) {
-    let baselines = Baselines::new(scenario, &founding.task, founding.briefing.shape.mlp());
+    let Some((task, mlp)) = founding.workload.built_in() else { return (None, None) };
+    let baselines = Baselines::new(scenario, task, mlp);
     let gossip = options.gossip || options.baseline && baselines.gossip_is_cheap();
     let synchronous = options.baseline.then(|| baselines.synchronous(scenario.baseline_steps()));
     (synchronous, gossip.then(|| baselines.gossip()))
@@ -224,12 +226,12 @@ impl Costs {
 impl Models {
     /// Scores each distinct file once.
     fn read(founding: &Founding) -> Result<Models> {
-        let (folder, mlp) = (&founding.briefing.folder, founding.briefing.shape.mlp());
+        let (folder, workload) = (&founding.briefing.folder, &founding.workload);
         let digest = |station| Some(Digest::of_bytes(&fs::read(folder.model(station)).ok()?));
         let digests: Vec<_> = (0..founding.draws.len()).into_par_iter().map(digest).collect();
         let holders = digests.iter().zip(0..).filter_map(|(digest, at)| Some(((*digest)?, at)));
         let score = |(digest, station)| {
-            Ok((digest, mlp.accuracy(&mlp.import(&folder.model(station))?, &founding.task.test)))
+            Ok((digest, workload.accuracy(&workload.import(&folder.model(station))?)?))
         };
         let scores: BTreeMap<Digest, f32> =
             BTreeMap::from_iter(holders).into_par_iter().map(score).collect::<Result<_>>()?;

@@ -4,11 +4,11 @@ use std::sync::mpsc::{SyncSender, sync_channel};
 use std::thread::{Scope, ScopedJoinHandle};
 
 use rand::seq::IndexedRandom;
-use relaywood_task::{Dataset, Mlp};
 
 use crate::cluster::Cluster;
 use crate::control::Order;
 use crate::stats::Spread;
+use crate::workload::Workload;
 
 /// Stations asked for each point.
 const SAMPLED: usize = 3;
@@ -31,7 +31,7 @@ pub struct Sampler<'scope> {
 }
 
 impl<'scope> Sampler<'scope> {
-    pub fn new(scope: &'scope Scope<'scope, '_>, mlp: Mlp, test: &'scope Dataset) -> Self {
+    pub fn new(scope: &'scope Scope<'scope, '_>, workload: &'scope Workload) -> Self {
         let (scorer, points) = sync_channel::<(f64, Vec<Vec<f32>>)>(64);
         let curve = scope.spawn(move || {
             let score = |(at_s, mut models): (f64, Vec<Vec<f32>>)| {
@@ -41,7 +41,8 @@ impl<'scope> Sampler<'scope> {
                 if let Some(common) = common {
                     models = vec![models.swap_remove(common)];
                 }
-                let scores = models.iter().map(|weights| f64::from(mlp.accuracy(weights, test)));
+                let scores =
+                    models.iter().flat_map(|weights| workload.accuracy(weights)).map(f64::from);
                 (at_s, Spread::from_iter(scores).p50 as f32)
             };
             points.into_iter().map(score).collect()

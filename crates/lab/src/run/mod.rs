@@ -79,7 +79,7 @@ pub fn conduct(scenario: &Scenario, founding: &Founding) -> Result<Observed> {
             founding,
             faults: Injector::launch(&founding.script, &founding.draws, &mut cluster)?,
             cluster,
-            sampler: Sampler::new(scope, founding.briefing.shape.mlp(), &founding.task.test),
+            sampler: Sampler::new(scope, &founding.workload),
             go: None,
             polls: 0,
             standings: BTreeMap::new(),

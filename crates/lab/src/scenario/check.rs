@@ -73,6 +73,10 @@ impl Scenario {
 
     fn check_learning(&self) -> Result<()> {
         let model = &self.model;
+        if let Some(script) = &self.script {
+            let command = &script.command;
+            need(!command.is_empty(), "script.command", command, "a script and its arguments")?;
+        }
         positive("data.alpha", self.data.alpha)?;
         let holds = model.hidden.iter().all(|width| (1..=1 << 16).contains(width));
         need(holds, "model.hidden", &model.hidden, "a list of widths from 1 to 65536")?;

@@ -40,6 +40,8 @@ pub struct Scenario {
     /// The model.
     #[serde(default)]
     pub model: Model,
+    /// A Python script that takes the place of `data` and `model`.
+    pub script: Option<Program>,
     /// Limits on updates.
     #[serde(default)]
     pub limits: Limits,
@@ -113,6 +115,22 @@ pub struct Model {
     pub lr: f32,
 }
 
+/// The `[script]` table.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Program {
+    /// The script and its arguments.
+    pub command: Vec<String>,
+    /// An interpreter that has the `relaywood` package.
+    #[serde(default = "default_python")]
+    pub python: String,
+    /// The score of synchronous training. Without it, accuracy is not checked.
+    pub baseline: Option<f32>,
+    /// Where the script runs: the scenario's own folder.
+    #[serde(skip)]
+    pub folder: PathBuf,
+}
+
 /// The `[limits]` table. What is absent is left to the product.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
@@ -167,6 +185,10 @@ fn default_name() -> String {
     "example".into()
 }
 
+fn default_python() -> String {
+    "python3".into()
+}
+
 fn default_regions() -> usize {
     8
 }
@@ -210,6 +232,9 @@ impl Scenario {
             .with_context(|| format!("the scenario {} is not valid", path.display()))?;
         if let (Some(data), Some(folder)) = (&mut scenario.data.path, path.parent()) {
             *data = folder.join(&data);
+        }
+        if let (Some(script), Some(folder)) = (&mut scenario.script, path.parent()) {
+            script.folder = folder.to_owned();
         }
         Ok(scenario)
     }

@@ -58,7 +58,7 @@ pub fn run_station(me: usize) -> Result<()> {
             }
             Order::Export => {
                 if let Some((_, weights)) = station.sealed_model()? {
-                    briefing.shape.mlp().export(&weights, &briefing.folder.model(me))?;
+                    briefing.export(&weights, me)?;
                 }
                 send(&lab, &Reply::Exported)?;
             }
@@ -77,7 +77,7 @@ fn configure(
     let identity = Identity::load(&folder.key(me))?;
     let mut config =
         Config::new(briefing.genesis.clone(), identity, folder.state(me), folder.record(me));
-    config.weights = Some(briefing.shape.mlp().init(briefing.seed));
+    config.weights = Some(briefing.first_weights()?);
     config.transport =
         Arc::new(Network { panel: panel.clone(), addresses: *addresses, me, rtt_ms: *rtt_ms });
     if briefing.monitors.contains(&me) {

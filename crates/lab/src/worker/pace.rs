@@ -9,10 +9,10 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use relaywood_proto::Node;
 use relaywood_station::{Error, Station};
-use relaywood_task::{Dataset, shard_path};
 
 use crate::control::Briefing;
 use crate::panel::Panel;
+use crate::workload::Gradients;
 
 /// The most lateness in waking that the next step makes up for. Any more is time lost.
 const MAX_OVERSLEEP: Duration = Duration::from_millis(10);
@@ -39,8 +39,7 @@ impl Turns {
 pub struct PacedTrainer {
     turns: Option<Turns>,
     station: relaywood_station::Trainer,
-    mlp: relaywood_task::Trainer,
-    shard: Dataset,
+    gradients: Gradients,
     step: Duration,
     weights: Vec<f32>,
     gradient: Vec<f32>,
@@ -58,23 +57,20 @@ impl PacedTrainer {
     pub fn new(
         briefing: &Briefing,
         me: usize,
-        mut station: relaywood_station::Trainer,
+        station: relaywood_station::Trainer,
         turns: Option<Turns>,
         panel: Arc<Panel>,
     ) -> Result<PacedTrainer> {
-        let mlp = briefing.shape.mlp();
+        let parameters = briefing.genesis.settings.layout.parameters;
         // A restarted station must not go through the same minibatches again.
         let seed = briefing.seed.rotate_left(48) ^ panel.rows()[me].steps.get() << 16 ^ me as u64;
-        let shard = Dataset::load(&shard_path(&briefing.data, me))?;
-        station.set_rows(shard.rows());
         Ok(PacedTrainer {
             turns,
             station,
-            mlp: relaywood_task::Trainer::new(&mlp, briefing.batch, seed),
-            shard,
+            gradients: Gradients::new(briefing, me, seed)?,
             step: Duration::from_secs_f64(1.0 / briefing.steps_per_s[me]),
-            weights: vec![0.0; mlp.parameters()],
-            gradient: vec![0.0; mlp.parameters()],
+            weights: vec![0.0; parameters],
+            gradient: vec![0.0; parameters],
             panel,
             me,
         })
@@ -92,7 +88,7 @@ impl PacedTrainer {
         })
     }
 
-    fn train(&mut self, training: &AtomicBool) -> Result<(), Error> {
+    fn train(&mut self, training: &AtomicBool) -> Result<()> {
         let phase = if self.turns.is_some() { 0.0 } else { rand::random() };
         let mut due = Instant::now() + self.step.mul_f64(phase);
         thread::sleep(due.saturating_duration_since(Instant::now()));
@@ -110,13 +106,19 @@ impl PacedTrainer {
                 continue;
             }
             due = next_due(due, start, self.step);
-            let loss = self.mlp.gradient(&self.weights, &self.shard, &mut self.gradient);
+            let Some((loss, rows)) = self.gradients.take(&self.weights, &mut self.gradient)? else {
+                // The script has ended, and its station goes on as a relay.
+                loop {
+                    thread::park();
+                }
+            };
+            self.station.set_rows(rows);
             thread::sleep(due.saturating_duration_since(Instant::now()));
             if training.load(Ordering::Relaxed) {
                 match self.station.submit(&self.gradient, loss) {
                     // A model that has diverged shows in its accuracy.
                     Ok(()) | Err(Error::NotFinite) => self.panel.rows()[self.me].steps.add(1),
-                    Err(error) => return Err(error),
+                    Err(error) => return Err(error.into()),
                 }
                 self.turns.iter().for_each(|turns| turns.station.finish_step());
             }

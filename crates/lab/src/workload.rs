@@ -1,0 +1,156 @@
+//! What a run trains: the lab's own MLP, or whatever a user's script builds.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use relaywood_proto::{Roster, Settings};
+use relaywood_station::deploy::Architecture;
+use relaywood_task::{Dataset, Mlp, Task, shard_path};
+use serde::{Deserialize, Serialize};
+
+use crate::control::{Briefing, Shape};
+use crate::folder::Folder;
+use crate::founding::load_task;
+use crate::python::{Host, Line};
+use crate::scenario::Scenario;
+
+/// The workload, as the lab itself holds it.
+pub enum Workload {
+    BuiltIn { task: Task, shape: Shape, data: PathBuf },
+    Script { host: Host, architecture: Architecture },
+}
+
+/// The workload, as a station's process is told of it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Assignment {
+    BuiltIn { shape: Shape, data: PathBuf, batch: usize },
+    Script { door: PathBuf },
+}
+
+/// Whatever takes a station's gradients.
+pub enum Gradients {
+    BuiltIn { mlp: Box<relaywood_task::Trainer>, shard: Dataset },
+    Script(Line),
+}
+
+impl Workload {
+    /// Makes or loads the data, and writes the first weights, which it also gives.
+    pub fn new(scenario: &Scenario, folder: &Folder) -> Result<(Workload, Vec<f32>)> {
+        if let Some(program) = &scenario.script {
+            let host = Host::start(program, folder, scenario.stations.count, scenario.seed)?;
+            let (architecture, weights) = Architecture::load(&folder.initial())?;
+            return Ok((Workload::Script { host, architecture }, weights));
+        }
+        let (task, shape) = load_task(scenario)?;
+        let data = scenario.data.path.clone().unwrap_or(folder.file("data"));
+        if scenario.data.path.is_none() {
+            task.save(&data)?;
+        }
+        let weights = shape.mlp().init(scenario.seed);
+        shape.mlp().export(&weights, &folder.initial())?;
+        Ok((Workload::BuiltIn { task, shape, data }, weights))
+    }
+
+    /// The product's default settings for it.
+    pub fn settings(
+        &self,
+        scenario: &Scenario,
+        weights: &[f32],
+        roster: &Roster,
+    ) -> Result<Settings> {
+        let (model, planned_s) = (&scenario.model, scenario.duration_s as f32);
+        Ok(match self {
+            Workload::BuiltIn { shape, .. } => Settings {
+                model: format!("an MLP with hidden layers {:?}", model.hidden),
+                ..Settings::new(weights, &shape.mlp().shapes(), roster, model.lr, planned_s)
+            },
+            Workload::Script { architecture, .. } => {
+                let rate = architecture.rate.context("the script's model names no rate")?;
+                architecture.settings(weights, roster, rate, planned_s)
+            }
+        })
+    }
+
+    pub fn assignment(&self, scenario: &Scenario) -> Assignment {
+        match self {
+            Workload::BuiltIn { shape, data, .. } => {
+                let (shape, data, batch) = (shape.clone(), data.clone(), scenario.model.batch);
+                Assignment::BuiltIn { shape, data, batch }
+            }
+            Workload::Script { host, .. } => Assignment::Script { door: host.door() },
+        }
+    }
+
+    /// The task and its model, unless a script holds them.
+    pub fn built_in(&self) -> Option<(&Task, Mlp)> {
+        let Workload::BuiltIn { task, shape, .. } = self else { return None };
+        Some((task, shape.mlp()))
+    }
+
+    /// Test accuracy in percent, or the script's own score.
+    pub fn accuracy(&self, weights: &[f32]) -> Result<f32> {
+        match self {
+            Workload::BuiltIn { task, shape, .. } => Ok(shape.mlp().accuracy(weights, &task.test)),
+            Workload::Script { host, .. } => host.score(weights),
+        }
+    }
+
+    /// Reads a model that a station has exported.
+    pub fn import(&self, path: &Path) -> Result<Vec<f32>> {
+        Ok(match self {
+            Workload::BuiltIn { shape, .. } => shape.mlp().import(path)?,
+            Workload::Script { architecture, .. } => architecture.read(path)?,
+        })
+    }
+}
+
+impl Briefing {
+    pub fn first_weights(&self) -> Result<Vec<f32>> {
+        Ok(match &self.assignment {
+            Assignment::BuiltIn { shape, .. } => shape.mlp().init(self.seed),
+            Assignment::Script { .. } => {
+                Architecture::of(&self.genesis).read(&self.folder.initial())?
+            }
+        })
+    }
+
+    pub fn export(&self, weights: &[f32], station: usize) -> Result<()> {
+        let path = self.folder.model(station);
+        match &self.assignment {
+            Assignment::BuiltIn { shape, .. } => shape.mlp().export(weights, &path)?,
+            Assignment::Script { .. } => {
+                Architecture::of(&self.genesis).write(weights, &[self.folder.initial()], &path)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Gradients {
+    /// For station number `me`, with minibatches drawn from `seed`.
+    pub fn new(briefing: &Briefing, me: usize, seed: u64) -> Result<Gradients> {
+        Ok(match &briefing.assignment {
+            Assignment::BuiltIn { shape, data, batch } => Gradients::BuiltIn {
+                mlp: Box::new(relaywood_task::Trainer::new(&shape.mlp(), *batch, seed)),
+                shard: Dataset::load(&shard_path(data, me))?,
+            },
+            Assignment::Script { door } => {
+                let (place, run) =
+                    ([me, briefing.steps_per_s.len()], Architecture::of(&briefing.genesis));
+                Gradients::Script(Line::trainer(door, place, seed, &run)?)
+            }
+        })
+    }
+
+    /// Takes a gradient, and gives the loss and the size of the shard. None once a script has ended.
+    pub fn take(&mut self, weights: &[f32], gradient: &mut [f32]) -> Result<Option<(f32, usize)>> {
+        Ok(match self {
+            Gradients::BuiltIn { mlp, shard } => {
+                Some((mlp.gradient(weights, shard, gradient), shard.rows()))
+            }
+            Gradients::Script(line) => {
+                line.gradient(weights, gradient)?.map(|[loss, rows]| (loss, rows as usize))
+            }
+        })
+    }
+}

@@ -1,0 +1,50 @@
+"""The lab, with a Python script as its stations."""
+
+import json
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+EXAMPLES = Path(__file__).parents[2] / "examples"
+STATIONS, DURATION_S, SLOWEST_STEPS_PER_S = 8, 45, 5
+FAULTS = """[
+    {at_s = 6, for_s = 4, kind = "kill", target = "leader"},
+    {at_s = 16, for_s = 5, kind = "partition", target = "region:2"},
+]"""
+
+
+def lab(command, scenario, out, *settings):
+    settings = (f"script.python={json.dumps(sys.executable)}", *settings)
+    arguments = [f"--set={setting}" for setting in settings]
+    run = [command, "lab", "run", scenario, "--out", out, *arguments]
+    return subprocess.run(run, capture_output=True, text=True, check=False)
+
+
+@pytest.mark.parametrize("example", ["crop_yield", "digits"])
+def test_an_example_keeps_up_with_ddp_through_a_kill_and_a_partition(command, tmp_path, example):
+    steps = DURATION_S * SLOWEST_STEPS_PER_S
+    ddp = [
+        sys.executable,
+        EXAMPLES / "ddp.py",
+        example,
+        f"--stations={STATIONS}",
+        f"--steps={steps}",
+    ]
+    baseline = subprocess.check_output(ddp, text=True).split()[-1]
+    short = [f"stations.count={STATIONS}", f"duration_s={DURATION_S}", f"fault={FAULTS}"]
+    run = lab(
+        command, EXAMPLES / f"{example}.toml", tmp_path, f"script.baseline={baseline}", *short
+    )
+    assert run.returncode == 0, run.stdout + run.stderr
+    report = json.loads((tmp_path / "report.json").read_text())
+    assert report["worst_station_accuracy"] >= float(baseline) - 1 > 85
+
+
+def test_a_script_that_fails_is_quoted(command, tmp_path):
+    (tmp_path / "broken.py").write_text("raise ValueError('no such field')")
+    scenario = tmp_path / "broken.toml"
+    scenario.write_text('duration_s = 5\nstations.count = 2\nscript.command = ["broken.py"]')
+    run = lab(command, scenario, tmp_path / "out")
+    assert run.returncode == 2 and "ValueError: no such field" in run.stderr

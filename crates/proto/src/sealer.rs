@@ -163,8 +163,10 @@ impl Sealer {
             Sum { manifest: [].into(), vector, checksum: 0 }
         });
         let fed = manifest.iter().any(|entry| !matches!(entry.verdict, Verdict::Refused { .. }));
-        // A station in quarantine has updates waiting, though none is named.
-        if !manifest.is_empty() || !self.tip.books().quarantined.is_empty() {
+        // A station in quarantine has updates waiting, though none is named. It counts as away.
+        let books = self.tip.books();
+        let awaited = !books.quarantined.is_empty() && books.mandate.finish_at_s.is_none();
+        if !manifest.is_empty() || awaited {
             self.named_at = now;
         }
         if fed {

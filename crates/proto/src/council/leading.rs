@@ -91,8 +91,10 @@ impl Council {
         is_alive: &impl Fn(StationId) -> bool,
     ) -> Option<Amendment> {
         let leaving = &tip.books().mandate.leaving;
+        // Other leavers go first, or the lead could pass back and forth between two of them.
+        let mut others = self.log().applied.voters.iter().filter(|id| **id != self.me);
         let successor =
-            self.log().applied.voters.iter().any(|id| !leaving.contains_key(id) && self.feeds(*id));
+            others.clone().all(|id| !leaving.contains_key(id)) && others.any(|id| self.feeds(*id));
         let office = self.office.as_mut().filter(|_| !self.raft.raft.has_pending_conf())?;
         if leaving.contains_key(&self.me) && successor {
             self.resign();

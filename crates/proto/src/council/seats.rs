@@ -108,9 +108,12 @@ impl Watch {
         // An operator's order waits only until the rest have a majority: there may be no successor.
         // A leader that is leaving hands over instead, and the next one removes it.
         let present = |id: &&StationId| votes(id) && (**id == me || self.seats[id].is_heard(now));
-        let can_spare = 2 * well.iter().filter(present).count() >= members.voters.len();
+        let can_spare = |id: &StationId| {
+            let rest = seats.iter().filter(present).filter(|seat| *seat != id);
+            2 * rest.count() >= members.voters.len()
+        };
         let may_go =
-            |id: &StationId| is_full || !votes(id) || can_spare && leaving.contains_key(id);
+            |id: &StationId| is_full || !votes(id) || can_spare(id) && leaving.contains_key(id);
         let replaced = lost.iter().find(|id| may_go(id) && **id != me);
         // A member that came back too late to stop its replacement leaves one seat too many.
         let usefulness = |id: &&StationId| (votes(id), self.seats[id].matched);

@@ -26,6 +26,8 @@ pub(crate) enum Action {
     Deliver(End),
     /// Begin a fault.
     Inject(Box<Fault>),
+    /// Have the operator change a station's trust.
+    ChangeTrust(StationId),
     /// Copy every disk, for a later fault to put back.
     CopyDisks,
 }

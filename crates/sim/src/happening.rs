@@ -17,6 +17,8 @@ pub enum Phase {
     Recovery,
     /// It has recovered, and must now run smoothly.
     Steady,
+    /// The operator, if there is one, has ordered the end. The trainers still run.
+    Closing,
     /// The trainers have stopped, and what they left must be sealed.
     Drain,
 }
@@ -30,6 +32,8 @@ pub enum Happening<'a> {
     Struck(Harm, Micros),
     /// Its disk lost everything that was written from this time on.
     DiskLost(Micros),
+    /// The operator made it the founder of a new council.
+    Refounded,
     /// Its trainer handed over an update's fragment, base and values.
     Cut(FragmentId, Round, &'a [i32]),
     /// Its node reported something.

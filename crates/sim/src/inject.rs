@@ -147,6 +147,9 @@ impl World {
     pub(crate) fn count_voters(&mut self) {
         let voters = self.nodes().filter(|(_, node)| node.status().voting).count();
         self.has_had_three_voters |= voters >= 3;
+        // Unless the operator takes their seats away.
+        let operator = self.scenario.operator.as_ref();
+        self.has_had_three_voters &= operator.is_none_or(|one| one.changes_of_trust.is_empty());
     }
 
     /// The council's tolerance. Other faults may restart all of its members at any moment, so only one

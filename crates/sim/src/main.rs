@@ -7,6 +7,10 @@ use std::time::Instant;
 use clap::Parser;
 use relaywood_sim::{Scenario, World, sweep};
 
+// A seventh of a run's time went to the system's allocator.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Relaywood's deterministic simulator.
 #[derive(Parser)]
 enum Command {

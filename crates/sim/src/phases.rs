@@ -17,7 +17,10 @@ impl World {
         self.ambushes.clear();
         self.record.phase = Phase::Recovery;
         self.recover()?;
-        if self.scenario.bereaved {
+        if self.scenario.operator.as_ref().is_some_and(|operator| operator.refounds) {
+            self.refound()?;
+            self.recover()?;
+        } else if self.scenario.bereaved {
             self.bereave()?;
             self.recover()?;
         }
@@ -27,6 +30,11 @@ impl World {
         let last = self.record.round() + STEADY_SWEEPS * sweep;
         self.await_calm(|world| progress::has_sealed(world, last))?;
 
+        if self.scenario.operator.is_some() {
+            self.record.phase = Phase::Closing;
+            self.finish()?;
+            progress::has_drained(self, Micros::MAX)?;
+        }
         self.record.phase = Phase::Drain;
         // The trainers' last work has yet to be cut.
         let last = self.record.round() + 2 * sweep;
@@ -38,7 +46,7 @@ impl World {
         Ok(self.record.tally())
     }
 
-    fn recover(&mut self) -> Checked {
+    pub(crate) fn recover(&mut self) -> Checked {
         let since = self.now();
         self.await_calm(|world| progress::serves_everyone(world, since))?;
         self.await_calm(|world| progress::has_drained(world, since))?;
@@ -52,11 +60,16 @@ impl World {
         let spare: Vec<_> = self.ids().filter(spare).collect();
         let Some(&lost) = spare.choose(&mut self.dice) else { return Ok(()) };
         self.kill(lost, self.scenario.seed.is_multiple_of(2));
-        self.witness(lost, Happening::DiskLost(0))
+        self.witness(lost, Happening::DiskLost(0))?;
+        if self.scenario.operator.is_some() {
+            self.recover()?;
+            self.remove(lost)?;
+        }
+        Ok(())
     }
 
     /// Runs until `goal` is met. If time runs out, its last complaint is the violation.
-    fn await_calm(&mut self, goal: impl Fn(&World) -> Checked) -> Checked {
+    pub(crate) fn await_calm(&mut self, goal: impl Fn(&World) -> Checked) -> Checked {
         let deadline = self.now() + DEADLINE;
         while goal(self).is_err() && self.now() < deadline {
             self.run_until(self.now() + 250 * MS)?;

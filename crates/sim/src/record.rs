@@ -131,6 +131,10 @@ impl Record {
             }
             Happening::Event(Event::Leading(true)) => self.tally.elections += 1,
             Happening::Event(Event::Restored { from: Some(_), .. }) => self.tally.catch_ups += 1,
+            Happening::Refounded => {
+                self.council = vec![station];
+                self.tally.refoundings += 1;
+            }
             Happening::Struck(..) => self.tally.faults += 1,
             Happening::Wrote { file: File::Council, .. } => drop(self.have_sat.insert(station)),
             Happening::DiskLost(since) => {
@@ -161,6 +165,7 @@ impl Record {
                     self.have_sat.extend(seats);
                     self.tally.council_changes += 1;
                 }
+                Amendment::Order(_) => self.tally.orders += 1,
                 Amendment::Bench(_) => self.tally.benchings += 1,
                 _ => {}
             }
@@ -213,6 +218,10 @@ pub struct Tally {
     pub benchings: u64,
     /// Times that a station took a neighbour's books instead of following the seals.
     pub catch_ups: u64,
+    /// The operator's orders that were carried out.
+    pub orders: u64,
+    /// New councils that the operator founded.
+    pub refoundings: u64,
 }
 
 impl AddAssign for Tally {
@@ -229,5 +238,7 @@ impl AddAssign for Tally {
         self.council_changes += other.council_changes;
         self.benchings += other.benchings;
         self.catch_ups += other.catch_ups;
+        self.orders += other.orders;
+        self.refoundings += other.refoundings;
     }
 }

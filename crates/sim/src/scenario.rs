@@ -7,7 +7,8 @@ use relaywood_proto::{
 };
 
 use crate::keys::FakeKeys;
-use crate::{Attack, Dice, Fault, log_uniform};
+use crate::operator::OPERATOR;
+use crate::{Attack, Dice, Fault, Operator, log_uniform};
 
 /// One station's circumstances.
 #[derive(Clone, Debug)]
@@ -53,6 +54,8 @@ pub struct Scenario {
     pub greedy: bool,
     /// A partly trusted station that lies, and how.
     pub liar: Option<(StationId, Attack)>,
+    /// The operator, if the run has one.
+    pub operator: Option<Operator>,
     /// The faults.
     pub faults: Vec<Fault>,
     /// Whether members may lose their disks beyond what the council is sure to survive.
@@ -94,6 +97,7 @@ impl Scenario {
             as_bytes: true,
             greedy: false,
             liar: None,
+            operator: None,
             faults: Vec::new(),
             reckless: false,
             calm_at: 0,
@@ -124,6 +128,10 @@ impl Scenario {
             pick(dice, &[Attack::Inflate, Attack::Forge, Attack::Repeat, Attack::TwoParents]);
         let suspect = scenario.machines.iter().position(|machine| machine.trust == Trust::Partial);
         scenario.liar = suspect.filter(|_| dice.random()).map(|id| (StationId(id as u32), attack));
+        // An operator's run stops at its planned time, so that must not come in the storm.
+        if dice.random_ratio(1, 5) && scenario.settings.planned_s > 1000.0 {
+            scenario.operator = Some(Operator::draw(dice, &scenario));
+        }
         scenario
     }
 
@@ -185,7 +193,9 @@ impl Scenario {
 
     pub(crate) fn genesis(&self) -> Genesis {
         let present = |id: StationId| self.machines[id.index()].joins_at == 0;
-        let (settings, roster) = (self.settings.clone(), roster(&self.machines));
+        let operator = self.operator.as_ref().map(|_| OPERATOR.public());
+        let settings = Settings { operator, ..self.settings.clone() };
+        let roster = roster(&self.machines);
         Genesis::new(format!("seed {}", self.seed), settings, roster, &self.weights(), present)
     }
 }
@@ -200,7 +210,7 @@ fn initial_weights(len: usize) -> Vec<f32> {
 
 fn roster(machines: &[Machine]) -> Roster {
     let station = |(index, machine): (u32, &Machine)| Station {
-        name: String::new(),
+        name: index.to_string(),
         key: FakeKeys(StationId(index)).public(),
         region: machine.region,
         address: machine.listens.then(String::new),

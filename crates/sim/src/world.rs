@@ -53,6 +53,9 @@ impl World {
         for fault in &scenario.faults {
             agenda.add(fault.at, Action::Inject(Box::new(fault.clone())));
         }
+        for (at, id) in scenario.operator.iter().flat_map(|operator| &operator.changes_of_trust) {
+            agenda.add(*at, Action::ChangeTrust(*id));
+        }
         World {
             dice: Dice::seed_from_u64(scenario.seed ^ 0x776f_726c),
             network: Network::new(&scenario),
@@ -148,6 +151,7 @@ impl World {
             Action::Wake(_) => {}
             Action::Start(id) => return self.start(id),
             Action::Inject(fault) => return self.inject(*fault),
+            Action::ChangeTrust(id) => return self.change_trust(id),
             Action::CopyDisks => self.copy_disks(),
         }
         Ok(())

@@ -15,6 +15,8 @@ fn the_first_seeds_keep_every_promise() {
         tally.council_changes,
         tally.benchings,
         tally.catch_ups,
+        tally.orders,
+        tally.refoundings,
     ];
     assert!(reached.iter().all(|count| *count > 0), "the seeds have gone soft: {tally:?}");
 }

@@ -1,18 +1,31 @@
 //! No fault makes one honest station take another for a liar.
 
-use relaywood_proto::{Event, StationId};
+use relaywood_proto::{Event, Rejection, StationId};
 
 use super::{Checked, Checker, require};
-use crate::{Happening, Record};
+use crate::{Happening, Record, Scenario};
 
 const PROMISE: &str = "honest";
 
-pub struct Honest;
+pub struct Honest {
+    /// Stations whose trust the operator changes. Their rights differ between old books and new.
+    reclassified: Vec<StationId>,
+}
+
+impl Honest {
+    pub fn new(scenario: &Scenario) -> Honest {
+        let changes = scenario.operator.iter().flat_map(|operator| &operator.changes_of_trust);
+        Honest { reclassified: changes.map(|(_, station)| *station).collect() }
+    }
+}
 
 impl Checker for Honest {
     fn see(&mut self, record: &Record, station: StationId, what: &Happening) -> Checked {
         if let Happening::Event(Event::Rejected { peer, reason, .. }) = what {
-            let fair = record.is_liar(*peer) || record.is_liar(station);
+            let over_rights = matches!(reason, Rejection::Forbidden(_));
+            let fair = record.is_liar(*peer)
+                || record.is_liar(station)
+                || over_rights && self.reclassified.contains(peer);
             require!(fair, "station {station} rejected a message from {peer}: {reason}");
         }
         Ok(())

@@ -68,6 +68,6 @@ pub(crate) fn all(scenario: &Scenario) -> Vec<Box<dyn Checker>> {
         Box::new(cut_off::CutOff::new(scenario)),
         Box::new(progress::Smooth::default()),
         Box::new(bounded::Bounded::new(scenario)),
-        Box::new(honest::Honest),
+        Box::new(honest::Honest::new(scenario)),
     ]
 }

@@ -96,3 +96,11 @@ impl Checker for Smooth {
         Ok(())
     }
 }
+
+/// The run has closed, at every station.
+pub fn has_closed(world: &World) -> Checked {
+    for (id, node) in world.honest_nodes() {
+        require!(node.chain().books().mandate.closed, "the run never closes at station {id}");
+    }
+    Ok(())
+}

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use relaywood_optim::Params;
 use relaywood_proto::{
-    Digest, Entry, Event, Message, Node, Parcel, Round, StationId, Terms, Update, Vector, Verdict,
+    Amendment, Change, Digest, Entry, Event, Message, Node, Parcel, Round, StationId, Terms, Trust,
+    Update, Vector, Verdict,
 };
 
 use super::{Checked, Checker, require};
@@ -15,6 +16,7 @@ const PROMISE: &str = "same model";
 
 pub struct SameModel {
     stations: u32,
+    removal_ordered: bool,
     /// Each fragment's state after each of its rounds, replayed from what the origins accepted.
     replay: Vec<Vec<Params>>,
     /// The round that each station has said it is at.
@@ -38,6 +40,7 @@ impl SameModel {
         let replay = layout.fragment_ids().map(first).collect();
         SameModel {
             stations: stations as u32,
+            removal_ordered: false,
             replay,
             reached: vec![Round(0); stations],
             compared: vec![None; stations],
@@ -48,7 +51,12 @@ impl SameModel {
     fn replay(&mut self, record: &Record, Sealed { seal, manifest, .. }: &Sealed) -> Checked {
         let (round, fragment) = (seal.round, record.layout.fragment_of(seal.round));
         let mut sum = Vector::zeros(record.layout.len(fragment));
+        // A removal takes effect once the station has given up any seat.
+        if self.removal_ordered && seal.stations + 1 == self.stations {
+            (self.stations, self.removal_ordered) = (seal.stations, false);
+        }
         require!(seal.stations == self.stations, "round {round} divides by {}", seal.stations);
+        self.removal_ordered |= seal.amendments.iter().any(is_removal);
         // What a liar logged is no guide to what it sent.
         let mut named = BTreeSet::new();
         for parcel in self.lies.remove(&round).unwrap_or_default() {
@@ -88,6 +96,11 @@ impl SameModel {
         states.push(after);
         Ok(())
     }
+}
+
+fn is_removal(amendment: &Amendment) -> bool {
+    let Amendment::Order(order) = amendment else { return false };
+    matches!(&order.change, Change::Amend(_, station) if station.trust == Trust::Removed)
 }
 
 /// What an update adds to a round's sum, by the rule as the docs give it.

@@ -1,0 +1,109 @@
+//! The operator: changes of trust during the storm, and afterwards a removal, a refounding and the close.
+
+use rand::Rng;
+use relaywood_proto::{Change, Micros, Order, SECOND, Station, StationId, Trust};
+
+use crate::check::{Checked, Violation, progress};
+use crate::keys::FakeKeys;
+use crate::{Dice, Happening, Scenario, Target, World};
+
+/// The operator's key is that of a station that no roster reaches.
+pub(crate) const OPERATOR: FakeKeys = FakeKeys(StationId(u32::MAX));
+
+/// What the operator does in a run that has one.
+#[derive(Clone, Debug, Default)]
+pub struct Operator {
+    /// When a station's trust is changed, from full to partial or back.
+    pub changes_of_trust: Vec<(Micros, StationId)>,
+    /// Whether a majority of the council is lost after the storm, so that a new one must be founded.
+    pub refounds: bool,
+}
+
+impl Operator {
+    pub(crate) fn draw(dice: &mut Dice, scenario: &Scenario) -> Operator {
+        let mut changes_of_trust = Vec::new();
+        for _ in 0..dice.random_range(0..=4) {
+            let station = StationId(dice.random_range(0..scenario.machines.len() as u32));
+            changes_of_trust.push((dice.random_range(0..scenario.calm_at), station));
+        }
+        changes_of_trust.retain(|(_, id)| scenario.liar.is_none_or(|(liar, _)| liar != *id));
+        Operator { changes_of_trust, refounds: dice.random() }
+    }
+}
+
+impl World {
+    /// Brings the leader an order, if there is a leader and the order makes sense. It may be lost.
+    fn order(&mut self, change: impl Fn(&[Station]) -> Change) -> Checked {
+        let (now, leaders) = (self.now(), self.resolve(&Target::Leader));
+        let Some(&leader) = leaders.first() else { return Ok(()) };
+        let Some(process) = self.process(leader).filter(|p| p.paused_until <= now) else {
+            return Ok(());
+        };
+        let books = process.node.chain().books();
+        if let Ok(order) = Order::sign(change(&books.ordered_roster().0), books, &OPERATOR) {
+            let taken = process.node.handle_order(process.clock.read(now), order);
+            taken.map_err(|error| Violation::new("honest", format!("an order: {error}")))?;
+        }
+        self.wake(leader)
+    }
+
+    pub(crate) fn change_trust(&mut self, id: StationId) -> Checked {
+        self.order(|roster| {
+            let old = &roster[id.index()];
+            let trust = if old.trust == Trust::Full { Trust::Partial } else { Trust::Full };
+            Change::Amend(id, Station { trust, ..old.clone() })
+        })
+    }
+
+    /// Takes a station that is gone for good off the roster.
+    pub(crate) fn remove(&mut self, id: StationId) -> Checked {
+        let removed =
+            |roster: &[Station]| Station { trust: Trust::Removed, ..roster[id.index()].clone() };
+        self.order(|roster| Change::Amend(id, removed(roster)))
+    }
+
+    /// Ends training, and waits for the run to close.
+    pub(crate) fn finish(&mut self) -> Checked {
+        self.order(|_| Change::Finish { at_s: 0.0 })?;
+        self.await_calm(progress::has_closed)
+    }
+
+    /// Loses a majority of the council, and founds a new one on the most advanced survivor. Then one of
+    /// the lost returns after all, still in the old epoch.
+    pub(crate) fn refound(&mut self) -> Checked {
+        let council = self.record.council().to_vec();
+        let majority = council.iter().filter(|id| self.node(**id).is_some());
+        let lost: Vec<_> = majority.take(council.len() / 2 + 1).copied().collect();
+        lost.iter().for_each(|id| self.kill(*id, self.scenario.seed.is_multiple_of(2)));
+        self.run_until(self.now() + 2 * SECOND)?;
+
+        // Seals that only the lost had are lost with them. That limit is known, and is not tested.
+        let newest = self.record.round();
+        let fit = self.nodes().find(|(id, node)| {
+            node.chain().round() == newest
+                && node.status().whole
+                && node.chain().roster().may_relay(*id)
+        });
+        let start = fit.filter(|_| 3 * self.nodes().count() >= self.hosts.len() + 3).and_then(
+            |(founder, node)| {
+                Some((founder, node.chain().excerpt()?.refound(founder, &OPERATOR).ok()?))
+            },
+        );
+        let Some((founder, start)) = start else {
+            return lost.iter().try_for_each(|id| self.start(*id));
+        };
+        self.witness(founder, Happening::Refounded)?;
+        lost.iter().try_for_each(|id| self.witness(*id, Happening::DiskLost(0)))?;
+        // The operator visits every relay, the founder first. The rest hear of it from those.
+        let relays = self.ids().filter(|id| *id != founder && start.books.roster.may_relay(*id));
+        for id in std::iter::once(founder).chain(relays).collect::<Vec<_>>() {
+            let now = self.now();
+            let Some(process) = self.process(id) else { continue };
+            let taken = process.node.handle_refounding(process.clock.read(now), start.clone());
+            taken.map_err(|error| Violation::new("honest", format!("a refounding: {error}")))?;
+            self.wake(id)?;
+        }
+        self.recover()?;
+        lost.first().filter(|_| council.len() > 1).map_or(Ok(()), |id| self.start(*id))
+    }
+}

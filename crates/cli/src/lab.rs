@@ -36,6 +36,14 @@ pub enum Command {
         #[arg(long, value_name = "N", value_delimiter = ',')]
         monitor: Vec<usize>,
     },
+    /// Race a scenario against tuned synchronous training on the same stations, links and faults
+    Race {
+        #[command(flatten)]
+        scenario: ScenarioArgs,
+        /// The folder for the plot and the two runs
+        #[arg(long, value_name = "DIR", default_value = "race")]
+        out: PathBuf,
+    },
     /// Print every station's own record of a run, as JSON lines
     History {
         /// The folder that `lab run` wrote
@@ -91,6 +99,11 @@ impl Command {
                 let report = relaywood_lab::run(&scenario.load()?, &options)?;
                 println!("{report}\nreport     {}", options.out.join("report.html").display());
                 return Ok(ExitCode::from(u8::from(!report.passed())));
+            }
+            Command::Race { scenario, out } => {
+                let race = relaywood_lab::race(&scenario.load()?, &out, |news| println!("{news}"))?;
+                println!("\n{race}\n\nplot: {}", out.join("race.svg").display());
+                return Ok(ExitCode::from(u8::from(!race.passed())));
             }
             Command::History { dir, station } => relaywood_lab::print_history(&dir, &station)?,
             Command::Station { number } => relaywood_lab::run_station(number)?,

@@ -51,6 +51,11 @@ impl<'a> Baselines<'a> {
         self.cached(&name, |setup| baseline::gossip(setup, &speeds, duration_s))
     }
 
+    /// RelaySGD as published, with a free network.
+    pub fn relay_sgd(&self, steps: usize) -> Outcome {
+        self.cached(&format!("relay-sgd {steps}"), |setup| baseline::relay_sgd(setup, steps))
+    }
+
     /// Whether gossip is worth running when nobody asked for it.
     pub fn gossip_is_cheap(&self) -> bool {
         let steps = self.speeds().iter().sum::<f64>() * self.scenario.duration_s;

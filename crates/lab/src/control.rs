@@ -45,6 +45,13 @@ pub struct Briefing {
     pub monitors: Vec<usize>,
 }
 
+impl Briefing {
+    /// A station that restarts after `steps` must not go through the same minibatches again.
+    pub fn minibatch_seed(&self, station: usize, steps: u64) -> u64 {
+        self.seed.rotate_left(48) ^ steps << 16 ^ station as u64
+    }
+}
+
 /// From the lab.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Order {

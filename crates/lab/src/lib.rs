@@ -18,6 +18,7 @@ mod history;
 mod network;
 mod panel;
 mod python;
+mod race;
 mod report;
 mod run;
 pub mod scenario;
@@ -27,7 +28,9 @@ mod workload;
 
 use std::path::PathBuf;
 
+use founding::Founding;
 pub use history::print_history;
+pub use race::{Race, race};
 pub use report::Report;
 use scenario::Scenario;
 pub use worker::run_station;
@@ -49,21 +52,43 @@ pub struct Options {
     pub monitors: Vec<usize>,
 }
 
+impl Options {
+    /// The usual options: lean records, and the baselines.
+    pub fn new(out: PathBuf) -> Options {
+        let monitors = Vec::new();
+        Options {
+            out,
+            with_vectors: false,
+            with_heard: false,
+            baseline: true,
+            gossip: false,
+            monitors,
+        }
+    }
+}
+
 /// Runs a scenario, audits it and writes the report.
 ///
 /// Stations are started as `lab station NUMBER` of this same program, which must then call
 /// [`run_station`].
 pub fn run(scenario: &Scenario, options: &Options) -> anyhow::Result<Report> {
-    let founding = founding::Founding::new(scenario, options)?;
+    run_founded(scenario, options, &Founding::new(scenario, options)?)
+}
+
+fn run_founded(
+    scenario: &Scenario,
+    options: &Options,
+    founding: &Founding,
+) -> anyhow::Result<Report> {
     for &station in &founding.briefing.monitors {
         let address = founding.briefing.addresses.monitor_of(station);
         println!("live page  http://{address} (station {station})");
     }
-    let seen = run::conduct(scenario, &founding)?;
+    let seen = run::conduct(scenario, founding)?;
     let spinner =
         indicatif::ProgressBar::new_spinner().with_message("auditing, and running baselines");
     spinner.enable_steady_tick(std::time::Duration::from_millis(200));
-    let report = Report::new(scenario, options, &founding, seen)?;
+    let report = Report::new(scenario, options, founding, seen)?;
     spinner.finish_and_clear();
     report.write(&founding.briefing.folder)?;
     Ok(report)

@@ -1,6 +1,6 @@
 //! What is fixed when a run is founded.
 
-use relaywood_optim::Params;
+use relaywood_optim::{Conditions, Params, tune};
 use serde::{Deserialize, Serialize};
 
 use crate::council::seats;
@@ -25,6 +25,23 @@ pub enum Relaying {
 pub struct Lockstep {
     /// The steps that the rate's schedule spans.
     pub steps: u32,
+    /// Multiplies the distance moved in a step.
+    pub speed: f32,
+    /// Multiplies the number of steps that momentum remembers.
+    pub memory: f32,
+}
+
+impl Lockstep {
+    /// The conditions after `taken` steps. A synchronous run tells the time in steps.
+    pub fn conditions<'a>(&self, timed: Conditions<'a>, taken: u64) -> Conditions<'a> {
+        Conditions {
+            sweep_s: 1.0,
+            elapsed_s: taken as f32,
+            planned_s: self.steps as f32,
+            lockstep: Some(tune::Lockstep { speed: self.speed, memory: self.memory }),
+            ..timed
+        }
+    }
 }
 
 /// The run's settings. Whatever is `None` the cluster chooses for itself.
@@ -136,7 +153,7 @@ impl Genesis {
 }
 
 /// Each fragment's state in a model that starts at `weights`.
-pub(crate) fn first_params(layout: &Layout, weights: &[f32]) -> impl Iterator<Item = Params> {
+pub fn first_params(layout: &Layout, weights: &[f32]) -> impl Iterator<Item = Params> {
     layout.fragment_ids().map(move |fragment| {
         let mut part = Vec::with_capacity(layout.len(fragment));
         layout.gather(fragment, weights, &mut part);

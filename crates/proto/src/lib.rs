@@ -54,7 +54,7 @@ pub use census::{
 pub use chain::{Books, Chain, Mark, Sponsor};
 pub use checkpoint::{saved_chain, saved_params};
 pub use council::CouncilMessage;
-pub use genesis::{Genesis, Lockstep, Relaying, Settings};
+pub use genesis::{Genesis, Lockstep, Relaying, Settings, first_params};
 pub use ids::{
     Digest, FragmentId, Incarnation, MS, Micros, PublicKey, Round, SECOND, Signature, StationId,
     UpdateId,
@@ -70,6 +70,7 @@ pub use plan::{Choice, Plan};
 pub use roster::{Roster, Station, Trust};
 pub use schedule::Schedule;
 pub use seal::{Amendment, Seal};
+pub use sealer::bounded;
 pub use update::{Entry, Terms, Update, Verdict};
 pub use vector::{Packed, Vector};
 pub use view::View;

@@ -246,15 +246,9 @@ impl Sealer {
             link_bound: self.link_bound,
             lockstep: None,
         };
-        // A synchronous run tells the time in steps, of which the first sweep is not one.
-        let steps = (self.tip.round().0 / u64::from(timed.fragments)).saturating_sub(1) as f32;
-        desk.settings.lockstep.map_or(timed, |plan| Conditions {
-            sweep_s: 1.0,
-            elapsed_s: steps,
-            planned_s: plan.steps as f32,
-            lockstep: Some(tune::Lockstep { speed: 1.0, memory: 1.0 }),
-            ..timed
-        })
+        // A synchronous run's first sweep is not a step.
+        let taken = (self.tip.round().0 / u64::from(timed.fragments)).saturating_sub(1);
+        desk.settings.lockstep.map_or(timed, |plan| plan.conditions(timed, taken))
     }
 
     /// Enough open rounds for the most distant station to reach one.
@@ -347,7 +341,7 @@ impl Sealer {
 
 /// Slows a step until all that the round's sum will ever move the model, momentum included, is within
 /// the norm bound.
-fn bounded(step: Step, unit: f32, sum: &Vector, norm_bound: f32) -> Step {
+pub fn bounded(step: Step, unit: f32, sum: &Vector, norm_bound: f32) -> Step {
     let step = if step.is_sane() { step } else { Step::default() };
     let distance = f64::from(step.reach()) * f64::from(unit) * sum.norm();
     let limit = 0.999 * f64::from(norm_bound);

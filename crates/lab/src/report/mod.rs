@@ -36,6 +36,7 @@ pub struct Report {
     rounds: u64,
     parameters: usize,
     fragments: u32,
+    sweep_s: f64,
     startup_s: f64,
     drain_s: f64,
     accuracy: f32,
@@ -120,6 +121,7 @@ impl Report {
             rounds: records.seals().next_back().map_or(0, |seal| seal.round.0),
             parameters: genesis.settings.layout.parameters,
             fragments,
+            sweep_s: scenario.duration_s * f64::from(fragments) / seen.trained_rounds.max(1) as f64,
             startup_s: seen.startup_s,
             drain_s: seconds(seen.halt_us, seen.end_us),
             accuracy,
@@ -145,6 +147,20 @@ impl Report {
     /// Whether every promise that was checked held.
     pub fn passed(&self) -> bool {
         self.passed
+    }
+
+    pub(crate) fn curve(&self) -> &[(f64, f32)] {
+        &self.curve
+    }
+
+    /// The mean length of a sweep during training.
+    pub(crate) fn sweep_s(&self) -> f64 {
+        self.sweep_s
+    }
+
+    /// The median delivery time.
+    pub(crate) fn delivery_s(&self) -> f64 {
+        self.audit.delivery_ms.p50 / 1e3
     }
 
     pub(crate) fn write(&self, folder: &Folder) -> Result<()> {

@@ -102,6 +102,10 @@ impl Scenario {
         if let (Some(bound), Some(after)) = (limits.staleness_bound, limits.refuse_after) {
             need(bound <= after, "limits.refuse_after", after, "at least `staleness_bound`")?;
         }
+        if let Some(plan) = protocol.lockstep {
+            positive("protocol.lockstep.speed", plan.speed.into())?;
+            positive("protocol.lockstep.memory", plan.memory.into())?;
+        }
         let bound = limits.norm_bound.unwrap_or(1.0);
         need(bound > 0.0, "limits.norm_bound", bound, "above 0")
     }

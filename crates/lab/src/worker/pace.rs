@@ -62,8 +62,7 @@ impl PacedTrainer {
         panel: Arc<Panel>,
     ) -> Result<PacedTrainer> {
         let parameters = briefing.genesis.settings.layout.parameters;
-        // A restarted station must not go through the same minibatches again.
-        let seed = briefing.seed.rotate_left(48) ^ panel.rows()[me].steps.get() << 16 ^ me as u64;
+        let seed = briefing.minibatch_seed(me, panel.rows()[me].steps.get());
         Ok(PacedTrainer {
             turns,
             station,

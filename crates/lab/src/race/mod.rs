@@ -1,0 +1,172 @@
+//! Races Relaywood against synchronous training on the same stations, links and faults.
+
+mod plot;
+mod rival;
+
+use std::path::Path;
+use std::{fmt, fs};
+
+use anyhow::{Context, Result};
+use serde::Serialize;
+
+use crate::baselines::{Baselines, MARGIN, Outcome};
+use crate::founding::Founding;
+use crate::run::{Curve, time_to_stay};
+use crate::scenario::Scenario;
+use crate::{Options, Report, run_founded};
+use rival::{Course, Trial};
+
+/// The rival gets this many times as long as its plan should take, so that it is sure to finish.
+const SPARE_TIME: f64 = 1.25;
+
+/// One way of training, and how it did.
+#[derive(Clone, Debug, Serialize)]
+struct Runner {
+    name: &'static str,
+    /// Whether it ran as real processes, rather than in virtual time with no faults.
+    real: bool,
+    accuracy: f32,
+    time_to_pass_mark_s: Option<f64>,
+    /// Its time over Relaywood's.
+    ratio: Option<f64>,
+    curve: Curve,
+}
+
+/// The contents of `race.json`. It is shown as a table.
+#[derive(Clone, Debug, Serialize)]
+pub struct Race {
+    name: String,
+    /// Whether Relaywood kept every promise, and the rival's audit was clean too.
+    passed: bool,
+    pass_mark: f32,
+    /// Relaywood first, and then the real synchronous run.
+    runners: Vec<Runner>,
+    /// The mean time of the real synchronous run's steps.
+    synchronous_step_s: f64,
+    trials: Vec<Trial>,
+}
+
+impl Runner {
+    fn new(name: &'static str, real: bool, curve: Curve, mark: f32) -> Runner {
+        let accuracy = curve.last().map_or(0.0, |(_, accuracy)| *accuracy);
+        let time_to_pass_mark_s = time_to_stay(&curve, mark);
+        Runner { name, real, accuracy, time_to_pass_mark_s, ratio: None, curve }
+    }
+}
+
+/// Runs the scenario, then tunes and runs its synchronous rival, and draws the two with the
+/// baselines. `tell` is given each run's summary as it ends.
+pub fn race(scenario: &Scenario, out: &Path, tell: impl Fn(&dyn fmt::Display)) -> Result<Race> {
+    let options = Options::new(out.join("relaywood"));
+    let founding = Founding::new(scenario, &options)?;
+    let (task, mlp) = (founding.workload.built_in()).context(
+        "a race needs the baselines, which a script has not; use `[model]` and `[data]`",
+    )?;
+    let ours = run_founded(scenario, &options, &founding)?;
+    tell(&ours);
+    let baselines = Baselines::new(scenario, task, mlp.clone());
+    let mark = baselines.synchronous(scenario.baseline_steps()).accuracy - MARGIN;
+    tell(&"\ntuning the synchronous rival ...");
+    let course = Course { briefing: &founding.briefing, task, mlp, batch: scenario.model.batch };
+    let trials = rival::search(&course, scenario.baseline_steps(), mark);
+
+    let options = Options { baseline: false, ..Options::new(out.join("synchronous")) };
+    let theirs = crate::run(&in_lockstep(scenario, &founding, &ours, &trials[0]), &options)?;
+    tell(&theirs);
+    let synchronous_step_s = theirs.sweep_s();
+    let mut runners = vec![
+        Runner::new("Relaywood", true, ours.curve().to_vec(), mark),
+        Runner::new("synchronous", true, theirs.curve().to_vec(), mark),
+    ];
+    let others = virtual_curves(scenario, &founding, &baselines, &trials[0], synchronous_step_s);
+    runners.extend(others.into_iter().map(|(name, curve)| Runner::new(name, false, curve, mark)));
+    let our_s = runners[0].time_to_pass_mark_s;
+    for runner in &mut runners {
+        runner.ratio = runner.time_to_pass_mark_s.zip(our_s).map(|(theirs, ours)| theirs / ours);
+    }
+    let (name, passed) = (scenario.name.clone(), ours.passed() && theirs.passed());
+    let race = Race { name, passed, pass_mark: mark, runners, synchronous_step_s, trials };
+    race.write(out)?;
+    Ok(race)
+}
+
+/// The time of the slowest station's step.
+fn slowest_step_s(founding: &Founding) -> f64 {
+    founding.draws.iter().map(|draw| 1.0 / draw.steps_per_s).fold(0.0, f64::max)
+}
+
+fn in_lockstep(scenario: &Scenario, founding: &Founding, ours: &Report, best: &Trial) -> Scenario {
+    let step_s = slowest_step_s(founding) + ours.sweep_s() + ours.delivery_s();
+    let mut rival = scenario.clone();
+    rival.name += "-synchronous";
+    rival.duration_s = (SPARE_TIME * step_s * f64::from(best.plan.steps)).ceil();
+    rival.protocol.lockstep = Some(best.plan);
+    rival
+}
+
+fn virtual_curves(
+    scenario: &Scenario,
+    founding: &Founding,
+    baselines: &Baselines,
+    best: &Trial,
+    measured_step_s: f64,
+) -> Vec<(&'static str, Curve)> {
+    let free_step_s = slowest_step_s(founding);
+    let stations = founding.draws.len() as f64;
+    let slowest_mbit = founding.draws.iter().map(|draw| draw.link_mbit).fold(f64::MAX, f64::min);
+    let model_mbit = 16.0 * founding.briefing.genesis.settings.layout.parameters as f64 / 1e6;
+    // A ring sends the model nearly twice over every link. Its 2n delays are left out.
+    let ring_s = 2.0 * (stations - 1.0) / stations * model_mbit / slowest_mbit;
+
+    let at = |step_s: f64| best.curve.iter().map(|(steps, y)| (steps * step_s, *y)).collect();
+    let over = |outcome: Outcome, total_s: f64| {
+        outcome.curve.iter().map(|(share, y)| (f64::from(*share) * total_s, *y)).collect()
+    };
+    let steps = scenario.baseline_steps();
+    let total_s = steps as f64 * free_step_s;
+    let mut curves = vec![
+        ("synchronous, as tuned, at that pace", at(measured_step_s)),
+        ("synchronous, free network", at(free_step_s)),
+        ("synchronous, bf16 ring", at(free_step_s.max(ring_s))),
+        ("plain SGD, free network", over(baselines.synchronous(steps), total_s)),
+        ("RelaySGD, free network", over(baselines.relay_sgd(steps), total_s)),
+    ];
+    if baselines.gossip_is_cheap() {
+        curves.push(("gossip, free network", over(baselines.gossip(), scenario.duration_s)));
+    }
+    curves
+}
+
+impl Race {
+    /// Whether Relaywood kept every promise, and the rival's audit was clean too.
+    pub fn passed(&self) -> bool {
+        self.passed
+    }
+
+    fn write(&self, out: &Path) -> Result<()> {
+        let files =
+            [("race.json", serde_json::to_string_pretty(self)?), ("race.svg", plot::draw(self)?)];
+        files.into_iter().try_for_each(|(name, text)| {
+            let path = out.join(name);
+            fs::write(&path, text).with_context(|| format!("cannot write {}", path.display()))
+        })
+    }
+}
+
+impl fmt::Display for Race {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let heading = format!("to reach {:.2}% and stay", self.pass_mark);
+        write!(f, "{heading:38} {:>8} {:>9} {:>7}", "final", "time", "ratio")?;
+        for runner in &self.runners {
+            let time = runner.time_to_pass_mark_s.map_or("never".into(), |s| format!("{s:.1} s"));
+            let ratio = runner.ratio.map_or(String::new(), |ratio| format!("{ratio:.2}"));
+            let kind = if runner.real { "real cluster" } else { "virtual time" };
+            write!(
+                f,
+                "\n{:38} {:7.2}% {time:>9} {ratio:>7}  {kind}",
+                runner.name, runner.accuracy
+            )?;
+        }
+        Ok(())
+    }
+}

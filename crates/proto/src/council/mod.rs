@@ -17,7 +17,7 @@ use raft::{Config, ProgressState, RawNode, StateRole};
 use self::leading::Office;
 use self::log::Log;
 pub(crate) use self::log::founding_log;
-use self::rejoin::{Inquiry, Rejoin};
+use self::rejoin::{Inquiry, Rejoin, TERM_LEAP};
 pub use self::wire::CouncilMessage;
 use self::wire::{
     Base, Body, Entry, Position, Purpose, RaftMessage, Standing, raft_id, station_of,
@@ -381,7 +381,8 @@ impl Council {
             // This replaces the library's own draw, which a seed could not replay.
             let mut turn = ELECTION_TICKS + 1 + rank * STAGGER_TICKS;
             // Two members that have split a vote may hold the same rank, and would split the next.
-            if raft.state != StateRole::Follower {
+            let stood = raft.vote == raft.id && !raft.term.is_multiple_of(TERM_LEAP);
+            if stood && raft.leader_id == 0 {
                 turn += self.nonce.rotate_right(4 * (raft.term % 16) as u32) as usize % 16;
             }
             // A lone voter wins at once, and the library would panic if its log were not synced.

@@ -18,7 +18,7 @@ use super::wire::{Position, Standing};
 use crate::{Micros, StationId};
 
 /// More terms than any failing election goes through.
-const TERM_LEAP: u64 = 1 << 20;
+pub(super) const TERM_LEAP: u64 = 1 << 20;
 
 pub(super) enum Rejoin {
     Asking(Inquiry),

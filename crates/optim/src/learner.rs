@@ -9,7 +9,7 @@ use crate::whitener::Whitener;
 use crate::{Params, Step};
 
 /// A push that was heard is likely to go on for some rounds, so it counts this many times.
-const HEARD_PERSISTENCE: f32 = 2.5;
+const HEARD_PERSISTENCE: f32 = 3.5;
 /// Velocity says nothing about the far future, so a straggler looks at most this many foresights on.
 const MOST_LEAD: f32 = 4.0;
 /// The rounding error is kept in a byte, in this part of a grid step.
@@ -87,7 +87,8 @@ impl Learner {
         }
         for heard in outlook.heard {
             let sweeps = 1.0 + horizon(lead - heard.sweeps_ahead as f32);
-            let gain = HEARD_PERSISTENCE * sweeps * step.rate * heard.unit;
+            // Within the reach, a parcel moves this point no further than the norm bound.
+            let gain = (HEARD_PERSISTENCE * sweeps * step.rate).min(step.reach()) * heard.unit;
             for (out, &s) in weights_out.iter_mut().zip(heard.sum) {
                 *out -= gain * s as f32;
             }

@@ -23,12 +23,12 @@ const MOST_ADAM_STEPS: f32 = 5.0;
 /// As in Adam, gradients fainter than this are not scaled up.
 const ADAM_EPSILON: f32 = 1e-8;
 /// The weight of new sums in the whitening, per lag.
-const REFRESH_PER_LAG: f32 = 0.16;
+const REFRESH_PER_LAG: f32 = 0.17;
 /// The L2 penalty per input is this, times a power of the loss, over a power of the rows.
-const DECAY: f32 = 3.2e-5;
+const DECAY: f32 = 4e-05;
 const DECAY_ROWS: f32 = 32_768.0;
 const DECAY_ROWS_POWER: f32 = 0.8;
-const DECAY_LOSS_POWER: f32 = 0.7;
+const DECAY_LOSS_POWER: f32 = 0.6;
 /// The most L2 penalty, against the one that stopping synchronous SGD on time amounts to.
 const MOST_DECAY: f32 = 0.3;
 /// Skewed gradients only cancel if none is shortened, so the clip is far above the usual norm.
@@ -60,15 +60,15 @@ struct Recipe {
 }
 
 const RELAYED: Recipe = Recipe {
-    speed: 0.15,
-    warm_up: 7.0,
-    prime: 17.0,
-    slowing_power: 0.9,
-    memory: 6.0,
-    memory_power: 0.55,
-    foresight: 0.7,
-    foresight_of_memory: 0.11,
-    response: 0.7,
+    speed: 0.155,
+    warm_up: 6.5,
+    prime: 15.0,
+    slowing_power: 1.0,
+    memory: 7.0,
+    memory_power: 0.56,
+    foresight: 0.66,
+    foresight_of_memory: 0.12,
+    response: 0.5,
 };
 
 const LOCKSTEP: Recipe = Recipe {

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, BufWriter, Seek, SeekFrom, Write};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
@@ -13,6 +14,10 @@ use crate::{Error, Result};
 const MAGIC: &[u8; 8] = b"rlywood1";
 /// The first frame holds the magic, the owner, and the file's length when it was put in place.
 const LABEL_LEN: usize = MAGIC.len() + 32 + 8;
+
+/// Small appends go into zeros that were written ahead, this many at a time. A sync that neither
+/// allocates nor grows the file has no block map to write, and no journal to wait for.
+const RESERVE_LEN: usize = 256 << 10;
 
 /// What a file held.
 #[derive(Default)]
@@ -30,6 +35,8 @@ pub struct Log {
     owner: Digest,
     /// How much of the file is durable. Zero if there is no file.
     synced_len: u64,
+    /// The file's length, with the zeros, while `handle` is open.
+    reserved_len: u64,
     /// Kept open only by appends: a large model has hundreds of files that are only replaced.
     handle: Option<File>,
 }
@@ -60,7 +67,7 @@ impl Log {
             file.and_then(|file| file.set_len(synced_len).and_then(|()| file.sync_all()))
                 .map_err(Error::disk("repair", &path))?;
         }
-        Ok((Log { path, owner, synced_len, handle: None }, contents))
+        Ok((Log { path, owner, synced_len, reserved_len: 0, handle: None }, contents))
     }
 
     /// Keeps a damaged file under another name, and starts again with `records`.
@@ -93,10 +100,15 @@ impl Log {
                 let mut file = OpenOptions::new().write(true).open(&self.path)?;
                 file.set_len(self.synced_len)?;
                 file.seek(SeekFrom::Start(self.synced_len))?;
+                self.reserved_len = self.synced_len;
                 closed.insert(file)
             }
         };
         let len = write_frames(file, self.synced_len, records.iter().map(|record| &record[..]))?;
+        if len > self.reserved_len && len - self.synced_len < RESERVE_LEN as u64 / 8 {
+            file.write_all_at(&vec![0; RESERVE_LEN], len)?;
+            self.reserved_len = len + RESERVE_LEN as u64;
+        }
         file.sync_data()?;
         self.synced_len = len;
         Ok(())
@@ -180,7 +192,8 @@ pub fn scan(bytes: &Bytes, placed_len: Option<u64>) -> (Contents, u64) {
     }
     let (sound_len, sound_records) = (offset, records.len());
     let (mut later_commit, mut bad_bytes) = (false, 0);
-    while offset < bytes.len() {
+    let written_len = bytes.iter().rposition(|byte| *byte != 0).map_or(0, |last| last + 1);
+    while offset < written_len {
         if let Some((header, record)) = frame_at(bytes, offset) {
             later_commit |= header.opens_commit;
             offset += HEADER_LEN + record.len();
@@ -198,7 +211,7 @@ pub fn scan(bytes: &Bytes, placed_len: Option<u64>) -> (Contents, u64) {
     } else if placed_len.is_none() {
         Some("its first bytes fail their checksum".to_owned())
     } else if bad_bytes == 0 {
-        Some(format!("it has been cut short at byte {sound_len}"))
+        Some(format!("everything from byte {sound_len} on is missing"))
     } else {
         Some(format!("{bad_bytes} bytes, from byte {sound_len} on, fail their checksums"))
     };

@@ -26,8 +26,18 @@ impl Sample {
         log.append(&records[2..3]).unwrap();
         let start = log.synced_len as usize;
         log.append(&records[3..]).unwrap();
-        let bytes = fs::read(&path).unwrap();
-        Sample { _folder: folder, path, last_commit: start..bytes.len(), bytes, records }
+        let last_commit = start..log.synced_len as usize;
+        let mut bytes = fs::read(&path).unwrap();
+        // Enough of the zeros to cover the next sector.
+        bytes.truncate(last_commit.end + 600);
+        Sample { _folder: folder, path, last_commit, bytes, records }
+    }
+
+    fn is_restored(&self) -> bool {
+        let (contents, len) = Log::peek(&self.path, OWNER).unwrap();
+        contents.damage.is_none()
+            && contents.records == self.records
+            && len as usize == self.last_commit.end
     }
 }
 
@@ -63,7 +73,7 @@ fn any_sectors_of_the_last_commit_may_be_missing() {
 #[test]
 fn a_flipped_bit_anywhere_is_damage_and_costs_at_most_its_own_record() {
     let sample = Sample::new();
-    for at in 0..sample.bytes.len() {
+    for at in 0..sample.last_commit.end {
         let mut bytes = sample.bytes.clone();
         bytes[at] ^= 0x10;
         let contents = read(&bytes);
@@ -90,7 +100,7 @@ fn appends_follow_on_from_a_repaired_tail() {
     fs::write(&sample.path, &sample.bytes[..sample.last_commit.start + 700]).unwrap();
     let (mut log, _) = Log::open(sample.path.clone(), OWNER).unwrap();
     log.append(&sample.records[3..]).unwrap();
-    assert_eq!(fs::read(&sample.path).unwrap(), sample.bytes);
+    assert!(sample.is_restored());
 }
 
 #[test]
@@ -117,7 +127,7 @@ fn after_a_full_disk_the_commit_is_written_again_from_its_start() {
     let spoilt = [&sample.bytes[..sample.last_commit.start], &[0xff; 5000]].concat();
     fs::write(&sample.path, spoilt).unwrap();
     log.append(&sample.records[3..]).unwrap();
-    assert_eq!(fs::read(&sample.path).unwrap(), sample.bytes);
+    assert!(sample.is_restored());
 }
 
 #[test]

@@ -1,7 +1,9 @@
 //! A run's results, for programs and for people. `docs/lab.md` defines each key.
 
+mod charts;
 mod html;
 mod summary;
+mod timeline;
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -53,6 +55,7 @@ pub struct Report {
     rejected_by_sender: BTreeMap<u32, u64>,
     parent_changes: BTreeMap<String, u64>,
     curve: Curve,
+    sealing: Vec<timeline::Slice>,
     baseline: Option<Outcome>,
     gossip: Option<Outcome>,
     /// When training began, on the clock of the stations' records.
@@ -136,6 +139,7 @@ impl Report {
             rejected_by_sender: total(records.stations.iter().map(|record| &record.rejected)),
             parent_changes: total(records.stations.iter().map(|record| &record.parent_changes)),
             curve,
+            sealing: timeline::slices(&seen, &records),
             baseline,
             gossip,
             go_us: seen.go_us,
@@ -168,7 +172,7 @@ impl Report {
         let files = [
             ("report.json", serde_json::to_string_pretty(self)?),
             ("refusals.jsonl", self.audit.refusals.iter().map(line).collect::<Result<_, _>>()?),
-            ("report.html", html::page(self)),
+            ("report.html", html::page(self)?),
         ];
         files.into_iter().try_for_each(|(name, text)| {
             let path = folder.file(name);

@@ -8,6 +8,8 @@ const CONDITIONS = Object.keys(SHAPES);
 const MAX_ROWS = 100;
 /** A bulletin older than this is not shown as the present. */
 const STALE_S = 60;
+/** How many incomplete overviews in a row are passed over. */
+const PATIENCE = 10;
 
 const part = (id) => document.getElementById(id);
 const milliseconds = (ms) => duration(ms / 1000);
@@ -16,6 +18,7 @@ const labelled = (condition, text) => html("span", {}, icon(mark(condition, 0, 0
 const tally = (stations, condition) => stations.filter((s) => s.condition === condition).length;
 
 let shown;
+let incomplete = 0;
 
 function showTiles({ stations, updates, recent, curve, staleness_bound }) {
   const now = recent.findLast((summary) => summary.ago_s < STALE_S && summary.steps_per_s > 0);
@@ -147,10 +150,14 @@ async function refresh() {
     .then((response) => response.json())
     .catch(() => null);
   setTimeout(refresh, overview?.complete ? 1000 : 450);
-  if (overview?.complete) return show(overview);
-  part("banner").textContent = overview
-    ? "Gathering the other stations' notes…"
-    : "This station does not answer, so what follows is out of date. Any other station can show the run.";
+  // Half a picture would be a false alarm, so it is shown only if the rest does not come.
+  incomplete = overview && !overview.complete ? incomplete + 1 : 0;
+  if (overview && (overview.complete || incomplete > PATIENCE)) show(overview);
+  if (incomplete) {
+    part("banner").textContent = "Gathering the other stations' notes. Until they come, those seem silent.";
+  } else if (!overview) {
+    part("banner").textContent = "This station does not answer, so the page is out of date. Ask any other.";
+  }
 }
 
 part("filter").addEventListener("input", () => shown && showStations(shown));

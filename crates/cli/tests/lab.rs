@@ -111,6 +111,40 @@ fn overlapping_faults_of_every_kind_lose_nothing() {
 }
 
 #[test]
+fn the_ledger_agrees_with_the_audit_even_at_a_station_that_restarted() {
+    let limits = "[limits]\nstaleness_bound = 8\nrefuse_after = 16\n[protocol]\nround_ms = 100\n";
+    let faults = fault(1.0, 4.0, "partition", "[5]", "") + &fault(6.0, 0.2, "kill", "[4]", "");
+    let lab = Lab::new(7, 6, &format!("{limits}{faults}"));
+    let report = lab.run(&["--no-baseline"]);
+    let objects = |text: Vec<u8>| -> Vec<Value> {
+        serde_json::Deserializer::from_slice(&text).into_iter().map(Result::unwrap).collect()
+    };
+    let ledger = |options: &str| {
+        let mut command = Command::new(RELAYWOOD);
+        command.arg("ledger").arg(lab.out().join("stations/0004")).arg("--json");
+        objects(command.args(options.split_whitespace()).output().unwrap().stdout)
+    };
+    let accounts = ledger("");
+    let total =
+        |key| accounts.iter().map(|line| line["updates"][key].as_u64().unwrap()).sum::<u64>();
+    assert_eq!(report["updates"]["applied"], total("full"));
+    assert_eq!(report["updates"]["refused"], total("refused"));
+
+    let mut verdicts = ledger("--verdict any");
+    let listed = verdicts.len();
+    verdicts.sort_by_key(|line| line["id"].to_string());
+    verdicts.dedup_by_key(|line| line["id"].to_string());
+    assert_eq!(verdicts.len(), listed);
+
+    let refusal = &objects(fs::read(lab.out().join("refusals.jsonl")).unwrap())[0];
+    let answer = &ledger(&format!("--update {}", refusal["id"].as_str().unwrap()))[0];
+    assert_eq!((&answer["round"], &answer["age"]), (&refusal["round"], &refusal["age_sweeps"]));
+    assert_eq!(ledger("--update 5/0/99999")[0]["verdict"], "unknown");
+    let page = fs::read_to_string(lab.out().join("report.html")).unwrap();
+    assert!(page.contains("older than") && page.contains("partition: [5]"));
+}
+
+#[test]
 #[ignore = "needs python3 with numpy; scripts/test runs it"]
 fn a_checker_in_another_language_rebuilds_the_model() {
     let limits = "[limits]\nstaleness_bound = 8\nrefuse_after = 24\n[protocol]\nfragments = 2\n";
@@ -161,7 +195,8 @@ fn wait_until(what: &str, holds: impl Fn() -> bool) {
 fn no_station_outlives_the_lab_even_if_it_is_paused() {
     for signal in [Signal::INT, Signal::KILL] {
         let lab = Lab::new(600, 3, &fault(0.0, 600.0, "pause", "[0]", ""));
-        let mut running = lab.command().stderr(Stdio::null()).spawn().unwrap();
+        let mut running =
+            lab.command().stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
         wait_until("one was paused", || {
             children(&running).iter().any(|pid| state(pid) == Some('T'))
         });

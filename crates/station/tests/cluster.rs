@@ -1,12 +1,13 @@
 //! Stations in one process, with real sockets and real files.
 
 use std::collections::BTreeSet;
-use std::io::Write;
+use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use relaywood_proto::{self as proto, Genesis, Roster, Settings, StationId, Trust, UpdateId};
+use relaywood_station::monitor::Monitoring;
 use relaywood_station::record::{Fact, Reader};
 use relaywood_station::{Config, Error, Identity, Station, prepare_state};
 
@@ -170,4 +171,26 @@ fn a_folder_or_a_port_in_use_is_named() {
     config.listen.clone_from(&run.genesis.roster.0[0].address);
     let error = Station::start(config).err().unwrap().to_string();
     assert!(error.contains("whatever uses that port"), "{error}");
+}
+
+#[test]
+fn the_health_check_says_why_a_station_is_alone_and_its_port_is_freed() {
+    let run = Run::found(3);
+    let mut config = run.config(0);
+    config.monitor = Monitoring::At("127.0.0.1:0".to_owned());
+    let first = Station::start(config).unwrap();
+    let address = first.monitor_url().unwrap().replace("http://", "");
+    let ask = |request: &str| {
+        let (mut stream, mut answer) = (TcpStream::connect(&address).unwrap(), String::new());
+        write!(stream, "{request} HTTP/1.0\r\n\r\n").unwrap();
+        stream.read_to_string(&mut answer).map(|_| answer).unwrap()
+    };
+    let alone = ask("GET /health");
+    assert!(alone.contains(" 503 ") && alone.contains("no path to a leader"), "{alone}");
+    assert!(ask("POST /overview.json").contains(" 405 "));
+
+    let _others = [run.start(1), run.start(2)];
+    wait_for("good health", || ask("GET /health").contains(" 200 ").then_some(()));
+    first.stop().unwrap();
+    assert!(TcpListener::bind(&address).is_ok());
 }

@@ -1,0 +1,11 @@
+# Scrape every station. Each needs `monitor = "0.0.0.0:7480"` in its station.toml, or a tunnel.
+global:
+  scrape_interval: 15s
+
+rule_files:
+  - alerts.yml
+
+scrape_configs:
+  - job_name: relaywood
+    static_configs:
+      - targets: ["127.0.0.1:7480"]

@@ -9,7 +9,9 @@ use crate::whitener::Whitener;
 use crate::{Params, Step};
 
 /// A push that was heard is likely to go on for some rounds, so it counts this many times.
-const HEARD_PERSISTENCE: f32 = 3.5;
+const HEARD_PERSISTENCE: f32 = 2.0;
+/// The velocity is expected to change by this many times its recent change.
+const TREND_PERSISTENCE: f32 = 1.3;
 /// Velocity says nothing about the far future, so a straggler looks at most this many foresights on.
 const MOST_LEAD: f32 = 4.0;
 /// The rounding error is kept in a byte, in this part of a grid step.
@@ -84,6 +86,9 @@ impl Learner {
         let coast = horizon(lead);
         for ((out, w), v) in weights_out.iter_mut().zip(&*params.weights).zip(&params.velocity) {
             *out = w - coast * v;
+        }
+        for (out, trend) in weights_out.iter_mut().zip(&params.trend) {
+            *out -= TREND_PERSISTENCE * coast * trend;
         }
         for heard in outlook.heard {
             let sweeps = 1.0 + horizon(lead - heard.sweeps_ahead as f32);

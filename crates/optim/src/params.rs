@@ -21,6 +21,8 @@ pub struct Step {
     pub refresh: f32,
     /// Stations look this many sweeps beyond where their work will land, which damps oscillation.
     pub foresight: f32,
+    /// How much of the velocity's trend survives the round. At zero no trend is kept.
+    pub trend_momentum: f32,
     /// The L2 penalty on a tensor, for each of its inputs.
     pub decay_per_input: f32,
     /// The greatest L2 penalty on any tensor.
@@ -40,26 +42,36 @@ impl Step {
 
     /// The same step with its reach multiplied by `factor`.
     pub fn slowed(self, factor: f32) -> Self {
-        Self { rate: self.rate * factor, ..self }
+        let progress = Progress { rate: self.progress.rate * factor, ..self.progress };
+        Self { rate: self.rate * factor, progress, ..self }
     }
 
     /// Whether the step is safe to apply.
     pub fn is_sane(&self) -> bool {
-        let Progress { age, refreshed_at } = self.progress;
+        let Progress { age, refreshed_at, rate, turnout, usual_turnout } = self.progress;
         let own = [self.reach(), self.foresight, self.decay_per_input, self.most_decay];
-        let mut amounts = own.into_iter().chain([age, refreshed_at]);
+        let mut amounts = own.into_iter().chain([age, refreshed_at, rate, turnout, usual_turnout]);
         (0.0..1.0).contains(&self.momentum)
+            && (0.0..1.0).contains(&self.trend_momentum)
             && (0.0..=1.0).contains(&self.refresh)
             && amounts.all(|amount| amount.is_finite() && amount >= 0.0)
     }
 }
 
 /// One fragment's sealed state. It is the same at every station, bit for bit.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug)]
 pub struct Params {
     pub(crate) weights: Arc<Vec<f32>>,
     pub(crate) velocity: Vec<f32>,
     pub(crate) whitener: Arc<Whitener>,
+    /// The velocity's recent change, or empty. It only guides the look-ahead, so it is not sealed.
+    pub(crate) trend: Vec<f32>,
+}
+
+impl PartialEq for Params {
+    fn eq(&self, other: &Self) -> bool {
+        self.tensors() == other.tensors()
+    }
 }
 
 impl Params {
@@ -74,7 +86,7 @@ impl Params {
         let len = weights.len();
         let whitener = Whitener::new(shapes, len).or_else(|| Whitener::new(&[[len, 1]], len));
         let whitener = Arc::new(whitener.unwrap_or_default());
-        Self { weights: Arc::new(weights), velocity: vec![0.0; len], whitener }
+        Self { weights: Arc::new(weights), velocity: vec![0.0; len], whitener, trend: Vec::new() }
     }
 
     /// The model's weights.
@@ -96,6 +108,7 @@ impl Params {
             weights: weights.into(),
             velocity,
             whitener,
+            trend: Vec::new(),
         })
     }
 
@@ -111,7 +124,17 @@ impl Params {
         let due = step.refresh > 0.0 && sum.len() == velocity.len();
         let refreshed = due.then(|| self.whitener.refreshed(sum, step.refresh)).flatten();
         let whitener = refreshed.map_or_else(|| Arc::clone(&self.whitener), Arc::new);
-        Self { weights: Arc::new(weights), velocity, whitener }
+        let trend = self.next_trend(&velocity, step.trend_momentum);
+        Self { weights: Arc::new(weights), velocity, whitener, trend }
+    }
+
+    fn next_trend(&self, velocity: &[f32], momentum: f32) -> Vec<f32> {
+        if momentum == 0.0 {
+            return Vec::new();
+        }
+        let mut trend: Vec<f32> = velocity.iter().zip(&self.velocity).map(|(a, b)| a - b).collect();
+        trend.iter_mut().zip(&self.trend).for_each(|(new, old)| *new += flush(momentum * old));
+        trend
     }
 }
 

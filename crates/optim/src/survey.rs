@@ -50,7 +50,7 @@ impl Histogram {
     }
 
     /// The mean of `map` over five evenly spread quantiles, which the outer tenths cannot move.
-    fn mean_of(&self, map: fn(f32) -> f32) -> f32 {
+    fn mean_of(&self, map: impl Fn(f32) -> f32) -> f32 {
         [0.11, 0.3, 0.5, 0.7, 0.89].map(|at| map(self.quantile(at))).iter().sum::<f32>() / 5.0
     }
 
@@ -132,6 +132,11 @@ impl Survey {
 
     pub(crate) fn typical_lag_s(&self) -> f32 {
         self.loop_s.mean_of(identity) + self.step_s.mean_of(identity)
+    }
+
+    /// A station sends one update a sweep, or one a step if that takes longer.
+    pub(crate) fn updates_per_sweep(&self, sweep_s: f32) -> f32 {
+        self.step_s.mean_of(|step_s| (sweep_s / step_s).min(1.0))
     }
 
     pub(crate) fn typical_loss(&self) -> f32 {

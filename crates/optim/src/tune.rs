@@ -13,7 +13,19 @@ const SHORTEST_SWEEP_S: f32 = 0.1;
 const SWEEPS_PER_LAG: f32 = 8.0;
 /// The speed falls linearly to nearly nothing over this last share of the run.
 const COOLING_SHARE: f32 = 0.5;
-const COLDEST: f32 = 0.01;
+const COLDEST: f32 = 0.002;
+/// In a long run the speed ends up falling with the root of the age, from this share of the first.
+const LATE_SPEED: f32 = 0.2;
+/// Under this share of the usual turnout the pace falls, by this power, down to the slowest.
+const FULL_TURNOUT: f32 = 0.85;
+const TURNOUT_POWER: f32 = 4.0;
+const SLOWEST_PACE: f32 = 0.02;
+/// A lower turnout becomes the usual one over this many lags, plus the run's age.
+const PATIENCE: f32 = 20.0;
+const CROWDED_TURNOUT: f32 = 1.3;
+/// The velocity's trend is taken over this many lags, if a lag is more than this many sweeps.
+const TREND_LAGS: f32 = 0.15;
+const TREND_FROM: f32 = 3.0;
 /// However faint the gradients get, the reach per lag stays within this many times the user's rate.
 const MOST_REACH: f32 = 150.0;
 /// A velocity far under the wanted speed raises the rate no faster than one this many times under.
@@ -23,7 +35,7 @@ const MOST_ADAM_STEPS: f32 = 5.0;
 /// As in Adam, gradients fainter than this are not scaled up.
 const ADAM_EPSILON: f32 = 1e-8;
 /// The weight of new sums in the whitening, per lag.
-const REFRESH_PER_LAG: f32 = 0.17;
+const REFRESH_PER_LAG: f32 = 0.23;
 /// The L2 penalty per input is this, times a power of the loss, over a power of the rows.
 const DECAY: f32 = 4e-05;
 const DECAY_ROWS: f32 = 32_768.0;
@@ -60,15 +72,15 @@ struct Recipe {
 }
 
 const RELAYED: Recipe = Recipe {
-    speed: 0.155,
-    warm_up: 6.5,
+    speed: 0.185,
+    warm_up: 5.6,
     prime: 15.0,
-    slowing_power: 1.0,
+    slowing_power: 1.14,
     memory: 7.0,
-    memory_power: 0.56,
-    foresight: 0.66,
-    foresight_of_memory: 0.12,
-    response: 0.5,
+    memory_power: 0.58,
+    foresight: 0.68,
+    foresight_of_memory: 0.1,
+    response: 0.6,
 };
 
 const LOCKSTEP: Recipe = Recipe {
@@ -135,6 +147,12 @@ impl Conditions<'_> {
         if self.lockstep.is_some() { 1.0 } else { lag.max(1.0) }
     }
 
+    /// A round's updates, as a share of those that the whole roster would send.
+    fn turnout(&self, updates: u32) -> f32 {
+        let expected = self.stations as f32 * self.survey.updates_per_sweep(self.sweep_s);
+        if self.lockstep.is_some() { 1.0 } else { updates as f32 / expected.max(f32::MIN_POSITIVE) }
+    }
+
     /// The grid, against the root mean square of an update.
     fn grid(&self) -> f32 {
         // Rounding adds a variance of 1/6 to a wide update. One that is mostly zeros and ones has a
@@ -168,9 +186,27 @@ pub(crate) struct Progress {
     pub age: f32,
     /// The age at the whitening's last refresh.
     pub refreshed_at: f32,
+    /// The rate for a round that holds the usual number of updates.
+    pub rate: f32,
+    /// The updates in recent rounds, as a share of those that the whole roster would send.
+    pub turnout: f32,
+    /// The turnout that the run has grown used to.
+    pub usual_turnout: f32,
 }
 
 impl Progress {
+    /// Notes a round's turnout, and returns the share of the usual pace that is wise.
+    ///
+    /// The stations that are left when others fall silent pull towards their own data, so the
+    /// model waits for a while. In time it takes the smaller turnout as usual, and goes on.
+    fn take_pace(&mut self, turnout: f32, lag: f32) -> f32 {
+        self.turnout += (turnout - self.turnout) / lag;
+        let fading = 1.0 - 1.0 / (lag * (PATIENCE + self.age));
+        self.usual_turnout = (self.usual_turnout * fading).max(self.turnout.min(1.0));
+        let share = self.turnout / (FULL_TURNOUT * self.usual_turnout).max(f32::MIN_POSITIVE);
+        share.powf(TURNOUT_POWER).clamp(SLOWEST_PACE, 1.0)
+    }
+
     /// How much of the whitening to replace now. Refreshes get rarer as the model settles.
     fn take_refresh(&mut self) -> f32 {
         let (gap, maturity) = (self.age - self.refreshed_at, 1.0 + self.age / 30.0);
@@ -182,49 +218,82 @@ impl Progress {
     }
 }
 
-/// The step for the round whose mean update is `sum × unit`.
+/// What the schedule asks of one round.
+struct Aim {
+    /// The distance to move.
+    speed: f32,
+    most_reach: f32,
+    /// How many sweeps momentum remembers.
+    memory: f32,
+}
+
+impl Aim {
+    fn new(now: &Conditions, age: f32, pace: f32, natural_norm: f32) -> Self {
+        let (recipe, lag) = (now.recipe(), now.lag_sweeps());
+        // The first lags are counted too short, before slow and distant stations have reported.
+        let warming =
+            (age.min((now.elapsed_s / now.sweep_s + 1.0) / lag) / recipe.warm_up).min(1.0);
+        let cooling = ((1.0 - now.elapsed_s / now.planned_s) / COOLING_SHARE).clamp(COLDEST, 1.0);
+        let heat = warming * cooling * pace / lag;
+        let maturity = 1.0 + age / recipe.prime;
+        let slowing = maturity.powf(-recipe.slowing_power).max(LATE_SPEED / maturity.sqrt());
+        let speed = recipe.speed * natural_norm * heat * slowing;
+        let (speed, most_reach) = match now.adam_rate.map(|rate| MOST_ADAM_STEPS * rate * heat) {
+            Some(each) => (speed.min(each * (now.fragment_len as f32).sqrt()), each / ADAM_EPSILON),
+            None => (speed, MOST_REACH * now.sync_rate * heat),
+        };
+        let memory = (lag * recipe.memory * maturity.powf(recipe.memory_power)).clamp(1.0, 1e5);
+        Self { speed, most_reach, memory }
+    }
+}
+
+/// A round that the leader is about to seal.
+#[derive(Clone, Copy, Debug)]
+pub struct Gathered<'a> {
+    /// The sum of its updates.
+    pub sum: &'a [i32],
+    /// The grid over the roster's size, so that the mean update is `sum × unit`.
+    pub unit: f32,
+    /// How many of the updates have full weight.
+    pub updates: u32,
+}
+
+/// The step for a round, given the fragment's `previous` step and its state.
 ///
-/// The schedule sets how fast the weights should move, and the rate is whatever makes them. So a
-/// sharp task, a long lag or a wrong hint can slow learning, but cannot make it run away.
-pub fn step(now: &Conditions, previous: &Step, params: &Params, sum: &[i32], unit: f32) -> Step {
+/// The schedule sets how fast the weights should move. The rate rises while they are slower than
+/// that, and a round that would make them faster is braked. So a sharp task, a long lag or a wrong
+/// hint can slow learning, but cannot make it run away.
+pub fn step(now: &Conditions, previous: &Step, params: &Params, round: Gathered) -> Step {
     let (recipe, lag, mut progress) = (now.recipe(), now.lag_sweeps(), previous.progress);
-    let (update, velocity) = (norm(sum) as f32 * unit, norm(&params.velocity) as f32);
+    let update = norm(round.sum) as f32 * round.unit;
     if update == 0.0 && progress.age == 0.0 {
         return *previous;
     }
-    progress.age += 1.0 / lag;
-    let maturity = 1.0 + progress.age / recipe.prime;
-    let memory = (lag * recipe.memory * maturity.powf(recipe.memory_power)).clamp(1.0, 1e5);
-    let momentum = 1.0 - 1.0 / memory;
+    let turnout = now.turnout(round.updates);
+    let pace = progress.take_pace(turnout, lag);
+    progress.age += pace / lag;
+    let aim = Aim::new(now, progress.age, pace, params.whitener.natural_norm());
 
-    let cooling = ((1.0 - now.elapsed_s / now.planned_s) / COOLING_SHARE).clamp(COLDEST, 1.0);
-    let heat = (progress.age.min((now.elapsed_s / now.sweep_s + 1.0) / lag) / recipe.warm_up)
-        .min(1.0)
-        * cooling
-        / lag;
-    let speed =
-        recipe.speed * params.whitener.natural_norm() * heat / maturity.powf(recipe.slowing_power);
-
-    let (speed, most_reach) = match now.adam_rate.map(|rate| MOST_ADAM_STEPS * rate * heat) {
-        Some(each) => (speed.min(each * (now.fragment_len as f32).sqrt()), each / ADAM_EPSILON),
-        None => (speed, MOST_REACH * now.sync_rate * heat),
+    let shortfall = (aim.speed / norm(&params.velocity) as f32).min(MOST_SHORTFALL);
+    let wanted = match progress.rate {
+        0.0 => aim.speed / update / lag,
+        rate => rate * shortfall.powf((recipe.response * lag).recip().min(1.0)),
     };
-
-    let shortfall = (speed / velocity).min(MOST_SHORTFALL);
-    let rate = match previous.rate {
-        0.0 => speed / update / lag,
-        rate => rate * shortfall.powf((1.0 / (recipe.response * lag)).min(1.0)),
-    };
-    let rate = rate.min(most_reach / memory);
-    let gain = rate * unit;
-    let next =
-        sum_pairs(&params.velocity, sum, |v, s| f64::from(momentum * v + gain * s as f32).powi(2));
-    let brake = (speed / next.sqrt() as f32).min(1.0);
+    progress.rate = wanted.min(aim.most_reach / aim.memory);
+    // A backlog is many old looks at one place, and must not drown what momentum remembers.
+    let rate = progress.rate * (CROWDED_TURNOUT / progress.turnout).min(1.0);
+    let (momentum, gain) = (1.0 - 1.0 / aim.memory, rate * round.unit);
+    let next_energy = sum_pairs(&params.velocity, round.sum, |v, s| {
+        f64::from(momentum * v + gain * s as f32).powi(2)
+    });
+    let brake = (aim.speed / next_energy.sqrt() as f32).min(1.0);
+    progress.rate *= brake;
     Step {
         rate: rate * brake,
         momentum: momentum * brake,
         refresh: if update > 0.0 { progress.take_refresh() } else { 0.0 },
-        foresight: recipe.foresight * lag + recipe.foresight_of_memory * (memory - 1.0),
+        foresight: recipe.foresight * lag + recipe.foresight_of_memory * (aim.memory - 1.0),
+        trend_momentum: if lag > TREND_FROM { 1.0 - 1.0 / (1.0 + TREND_LAGS * lag) } else { 0.0 },
         decay_per_input: now.decay_per_input(),
         most_decay: (MOST_DECAY / (now.sync_rate * now.synchronous_steps())).min(1.0),
         progress,

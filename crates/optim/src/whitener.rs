@@ -13,11 +13,11 @@ use crate::vector::{flush, sum_pairs};
 /// Columns whitened together. The cost in time and memory grows in step with it.
 const BLOCK_COLUMNS: usize = 64;
 /// Added to every eigenvalue, as a share of their mean.
-const DAMPING: f32 = 0.11;
+const DAMPING: f32 = 0.1;
 /// A vector's entries move like those of a matrix whose entries have this variance.
 const VECTOR_VARIANCE: f32 = 0.125;
 /// A block with less than this part of its natural share of the gradient is not boosted further.
-const FAINTEST: f32 = 0.0005;
+const FAINTEST: f32 = 0.0007;
 
 /// Neighbouring columns of a strip, which are whitened together. A vector has one column.
 #[derive(Clone, Debug, PartialEq)]

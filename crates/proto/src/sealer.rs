@@ -205,7 +205,10 @@ impl Sealer {
         };
         if fed || seal.terms.is_some() && self.is_coasting(now, desk) {
             let previous = self.tip.books().marks[id.index()].step;
-            let step = tune::step(&conditions, &previous, &before.params, &vector.0, seal.unit());
+            let updates =
+                manifest.iter().filter(|entry| entry.verdict == Verdict::Full).count() as u32;
+            let gathered = tune::Gathered { sum: &vector.0, unit: seal.unit(), updates };
+            let step = tune::step(&conditions, &previous, &before.params, gathered);
             seal.step = Some(bounded(step, seal.unit(), &vector, desk.settings.norm_bound));
         }
 

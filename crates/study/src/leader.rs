@@ -123,10 +123,15 @@ impl Leader {
         }
     }
 
-    pub fn close(&mut self, now_s: f64, fragment: usize, sum: Vec<i32>, grid: f32) {
+    pub fn close(&mut self, now_s: f64, fragment: usize, sum: Vec<i32>, grid: f32, updates: u32) {
         let unit = grid / self.stations as f32;
         let last = self.fragments[fragment].newest();
-        let mut step = tune::step(&self.conditions(now_s), &last.step, &last.params, &sum, unit);
+        let mut step = tune::step(
+            &self.conditions(now_s),
+            &last.step,
+            &last.params,
+            tune::Gathered { sum: &sum, unit, updates },
+        );
         let energy: f64 = sum.iter().map(|&value| f64::from(value).powi(2)).sum();
         let moved = step.reach() * unit * energy.sqrt() as f32 / self.first_norm;
         self.largest_move = self.largest_move.max(moved);

@@ -16,6 +16,8 @@ pub enum Name {
     Starved,
     /// Half a minute of the consortium at its true speeds.
     Short,
+    /// A minute's run in which most stations fall silent for a while, near the end.
+    Stall,
 }
 
 /// How a cluster behaves. Station 0 is the slowest, and speeds follow the regions.
@@ -30,8 +32,9 @@ pub struct Profile {
     pub commit_s: f64,
     /// Each station's chance of a crash, per second.
     pub crashes_per_s: f64,
-    /// When the fastest fifth of the stations is cut off.
+    /// When some of the stations, the fastest, are cut off.
     pub cut_off_s: Range<f64>,
+    pub cut_off_share: f64,
     pub hidden: Vec<usize>,
     pub fragments: usize,
     /// What the slowest link can spare for sealed sums, if that limits the sweep.
@@ -51,6 +54,7 @@ impl Name {
             commit_s: 0.08,
             crashes_per_s: 0.05 / 3600.0 * speedup,
             cut_off_s: 0.0..0.0,
+            cut_off_share: 0.2,
             hidden: vec![64, 64],
             fragments: 1,
             bits_per_s: None,
@@ -81,6 +85,7 @@ impl Name {
                 early_sums: false,
                 ..at(100.0, 300.0)
             },
+            Self::Stall => Profile { cut_off_s: 44.0..54.0, cut_off_share: 0.7, ..at(4.0, 60.0) },
             Self::Short => at(1.0, 30.0),
         }
     }

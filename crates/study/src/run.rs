@@ -46,7 +46,9 @@ pub fn run(setup: &Setup, profile: &Profile, whiten: bool, stop_s: f64) -> Outco
         now_s += round_s;
         let mut survey = Survey::default();
         for (at, station) in stations.iter_mut().enumerate() {
-            if profile.cut_off_s.contains(&now_s) && at >= count * 4 / 5 {
+            if profile.cut_off_s.contains(&now_s)
+                && at as f64 >= count as f64 * (1.0 - profile.cut_off_share)
+            {
                 station.stop_until(now_s, &leader);
             } else if rng.random_bool(profile.crashes_per_s * round_s) {
                 station.stop_until(now_s + rng.random_range(DOWN_S), &leader);
@@ -56,10 +58,12 @@ pub fn run(setup: &Setup, profile: &Profile, whiten: bool, stop_s: f64) -> Outco
         }
         if let Some(scale) = leader.scale {
             let mut sum = vec![0; leader.fragments[fragment].newest().params.weights().len()];
+            let mut updates = 0;
             for update in stations.iter_mut().flat_map(|s| s.cut(fragment, scale, leader.sweep_s)) {
                 sum.iter_mut().zip(update).for_each(|(sum, value)| *sum += value);
+                updates += 1;
             }
-            leader.close(now_s, fragment, sum, scale.grid);
+            leader.close(now_s, fragment, sum, scale.grid, updates);
         }
         leader.retune(now_s, survey);
         if now_s >= measure_s.min(stop_s) {

@@ -192,7 +192,12 @@ impl<'a> Run<'a> {
         let Some(sum) = self.stations.par_iter_mut().map(cut).reduce_with(add) else { return };
         let unit = scale.grid / conditions.stations as f32;
         let (params, previous) = &self.fragments[id.index()];
-        let step = tune::step(conditions, previous, params, &sum.0, unit);
+        let step = tune::step(
+            conditions,
+            previous,
+            params,
+            tune::Gathered { sum: &sum.0, unit, updates: conditions.stations },
+        );
         let step = bounded(step, unit, &sum, self.settings.norm_bound);
         self.fragments[id.index()] = (params.stepped(&step, &sum.0, unit), step);
     }

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use relaywood_proto::UpdateId;
 use relaywood_station::record::{Fact, Reader};
 use relaywood_task::{Dataset, Mlp};
+use rustix::process::{Pid, Signal, kill_process};
 use safetensors::{Dtype, tensor::TensorView};
 
 /// A folder with an operator, `op`, and stations, each in a folder of its name.
@@ -73,6 +74,13 @@ impl Site {
         let mut child = self.running.remove(name).unwrap();
         child.kill().unwrap();
         child.wait().unwrap();
+    }
+
+    /// Stops a station as systemd would, so that it leaves a checkpoint.
+    fn stop(&mut self, name: &str) {
+        let mut child = self.running.remove(name).unwrap();
+        kill_process(Pid::from_child(&child), Signal::TERM).unwrap();
+        assert!(child.wait().unwrap().success(), "{}", self.log(name));
     }
 
     fn log(&self, name: &str) -> String {
@@ -202,6 +210,35 @@ fn a_new_council_carries_on_and_an_old_member_that_returns_follows_it() {
     site.wait_for("a full council", || site.roster("on the council").len() == 2);
     lost.iter().for_each(|name| site.start(name));
     site.see_training(&lost);
+    site.ok("finish op");
+    site.check_ending();
+}
+
+#[test]
+fn stations_that_went_further_than_the_survivor_come_back_to_its_model() {
+    let mut names = vec!["ash", "beech", "cedar", "damson"];
+    let mut site = Site::found(&names, &[], "1h");
+    names.iter().for_each(|name| site.start(name));
+    site.see_training(&names);
+    let council = [site.roster("leading"), site.roster("on the council")].concat();
+    let survivor = names.remove(names.iter().position(|name| !council.contains(name)).unwrap());
+    site.stop(survivor);
+    site.see_training(&names);
+    site.see_training(&names);
+    names.iter().for_each(|name| site.stop(name));
+
+    site.start(survivor);
+    site.ok("recover op");
+    // The whole of the old council returns at once, and could go on by itself.
+    names.iter().for_each(|name| site.start(name));
+    for name in &names {
+        site.wait_for("a step back", || {
+            let restored =
+                |fact| if let Fact::Restored { round, .. } = fact { Some(round) } else { None };
+            !site.facts(name).filter_map(restored).is_sorted()
+        });
+    }
+    site.see_training(&[survivor, names[0], names[1], names[2]]);
     site.ok("finish op");
     site.check_ending();
 }

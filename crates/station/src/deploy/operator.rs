@@ -145,7 +145,10 @@ impl Operator {
         let (began, mut everyone) = (Instant::now(), false);
         loop {
             let asked = if everyone { self.relays() } else { self.books().council };
-            let replies = self.visit(asked, Request::Standing)?;
+            // Once the leader has answered, dead members need not be waited for.
+            let epoch = self.books().mandate.epoch();
+            let leads = |reply: &Reply| reply.status.leading && reply.epoch >= epoch;
+            let replies = self.visit_until(asked, Request::Standing, leads)?;
             let newest =
                 answered(&replies).max_by_key(|(_, r)| (r.epoch, r.status.leading, progress(r)));
             if let Some((station, reply)) = newest
@@ -274,6 +277,15 @@ impl Operator {
 
     /// Puts one request to many stations at once.
     fn visit(&self, stations: Vec<StationId>, request: Request) -> Result<Replies> {
+        self.visit_until(stations, request, |_| false)
+    }
+
+    fn visit_until(
+        &self,
+        stations: Vec<StationId>,
+        request: Request,
+        is_enough: impl Fn(&Reply) -> bool,
+    ) -> Result<Replies> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
         let runtime = runtime.map_err(Error::Threads)?;
         let (run, roster) = (self.genesis().digest(), self.books().roster);
@@ -291,7 +303,15 @@ impl Operator {
             };
             visits.spawn_on(task, runtime.handle());
         }
-        let mut replies = runtime.block_on(visits.join_all());
+        let mut replies = Vec::new();
+        while let Some(visit) = runtime.block_on(visits.join_next()) {
+            let (station, reply) = visit.map_err(|error| Error::Refused(error.to_string()))?;
+            let is_last = reply.as_ref().is_ok_and(&is_enough);
+            replies.push((station, reply));
+            if is_last {
+                break;
+            }
+        }
         runtime.shutdown_background();
         replies.sort_by_key(|(station, _)| *station);
         Ok(replies)

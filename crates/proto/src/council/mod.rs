@@ -238,7 +238,8 @@ impl Council {
         let has_log = self.members().any(|id| id == self.me);
         let last = Position { term: raft.raft_log.last_term(), index: raft.raft_log.last_index() };
         let led = raft.leader_id != 0 && raft.election_elapsed < ELECTION_TICKS;
-        Standing { term: raft.term, last: has_log.then_some(last), led }
+        let voters = (self.log().applied.position, self.log().applied.voters.clone());
+        Standing { term: raft.term, last: has_log.then_some(last), led, voters }
     }
 
     /// Enters `term` as if we had already voted in it, as we may have.
@@ -329,7 +330,9 @@ impl Council {
         match &mut self.rejoin {
             Rejoin::Asking(inquiry) => {
                 inquiry.note(now, self.me, Standing { led: false, ..standing });
-                if let Some(floor) = inquiry.review(now, &members.voters, 4 * timeout) {
+                // A member with no log can only wait for a leader.
+                let voters = standing.last.map_or(Vec::new(), |_| inquiry.latest_voters());
+                if let Some(floor) = inquiry.review(now, &voters, 4 * timeout) {
                     self.rejoin = Rejoin::Behind { floor, admitted: false, since: now };
                 } else if inquiry.asked_at.is_none_or(|at| effects.is_due(now, at + BEAT)) {
                     inquiry.asked_at = Some(now);

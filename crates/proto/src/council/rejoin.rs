@@ -63,6 +63,12 @@ impl Inquiry {
         self.answers.insert(from, standing);
     }
 
+    /// The voters according to whoever knows most. Those in our own log may have been replaced since.
+    pub fn latest_voters(&self) -> Vec<StationId> {
+        let latest = self.answers.values().map(|standing| &standing.voters).max();
+        latest.map(|(_, voters)| voters.clone()).unwrap_or_default()
+    }
+
     /// Moves the inquiry on, given our own standing among the answers. Returns the floor, once there
     /// is one. Stragglers are waited for until `grace` has passed.
     pub fn review(&mut self, now: Micros, voters: &[StationId], grace: Micros) -> Option<Position> {
@@ -109,7 +115,11 @@ mod tests {
         let mut ask = || {
             for (id, index) in voters.iter().zip(logs) {
                 let last = index.map(|index| Position { term: 1, index });
-                inquiry.note(10, *id, Standing { term: inquiry.raise_to, last, led: false });
+                inquiry.note(
+                    10,
+                    *id,
+                    Standing { term: inquiry.raise_to, last, ..Standing::default() },
+                );
             }
             inquiry.review(10, &voters, 5)
         };

@@ -41,13 +41,15 @@ pub(super) struct Position {
     pub index: u64,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Standing {
     pub term: u64,
     /// The end of its log, if it has one.
     pub last: Option<Position>,
     /// Whether it leads, or follows a leader that it has heard lately.
     pub led: bool,
+    /// The last entry that it knows to be committed, and the voters as of that one.
+    pub voters: (Position, Vec<StationId>),
 }
 
 /// A change to the members. One at a time is enough for a safe change of majority.

@@ -203,18 +203,17 @@ impl Chain {
             || id.sequence.checked_sub(1).is_some_and(follows)
     }
 
-    /// Checks that a trusted station signed `seal`, and gives its digest.
+    /// Checks that `seal` is by the station that it names, and gives its digest. An old seal's signer may
+    /// have lost its seat and its trust since; the marks vouch for where such seals lead.
     pub(crate) fn check_signature(
         &self,
         seal: &Seal,
         keys: &dyn Keys,
     ) -> Result<Digest, Rejection> {
         let digest = seal.digest();
-        let signer =
-            self.roster().get(seal.signer).filter(|_| self.roster().is_trusted(seal.signer));
-        match signer {
+        match self.roster().0.get(seal.signer.index()) {
             Some(signer) if keys.verify(&signer.key, &digest, &seal.signature) => Ok(digest),
-            _ => Err(Rejection::Mismatch("a trusted station's signature")),
+            _ => Err(Rejection::Mismatch("its signer's key")),
         }
     }
 

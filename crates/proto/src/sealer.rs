@@ -313,6 +313,8 @@ impl Sealer {
         }
         if self.target_period < period {
             let offered_up_to = self.tip.horizon().min(round + self.window(desk.report));
+            // One that was announced while delays were long is brought forward when they fall.
+            quickening.take_if(|(after, _)| *after > offered_up_to);
             quickening.get_or_insert((offered_up_to, self.target_period));
         }
         if let Some((_, shorter)) = quickening.take_if(|(after, _)| *after <= round) {

@@ -128,7 +128,13 @@ impl Sealer {
     /// Whether no update has come for so long that no station in reach can have one waiting.
     pub fn is_quiet(&self, now: Micros, report: &Report) -> bool {
         let slowest_loop = micros(report.survey.loop_s(1.0).min(600.0));
-        now - self.named_at > 3 * SECOND + 2 * self.sweep() + 2 * slowest_loop
+        // An update can wait many rounds for room under the cap. A liar could claim one for ever.
+        let patience = match self.tip.books().mandate.finish_at_s {
+            _ if !report.waiting => 3 * SECOND,
+            Some(_) => 40 * SECOND,
+            None => return false,
+        };
+        now - self.named_at > patience + 2 * self.sweep() + 2 * slowest_loop
     }
 
     /// Forgets fragments that the replica has caught up with.

@@ -51,6 +51,7 @@ impl Node {
             adopted: Vec::new(),
             accused: self.conduct.accused(self.now).take(MAX_REPORTED).collect(),
             needs_period: self.strain.need(self.now),
+            waiting: self.outbox.len() > 0,
         };
         for (id, child) in self.children.present(self.now) {
             report.merge(&child.report);
@@ -104,7 +105,9 @@ impl Node {
                     report
                 } else if report.survey.stations() <= 1 {
                     let needs_period = report.needs_period.min(LEAF_MAY_ASK);
-                    Report { reach: 1, survey: report.survey, needs_period, ..Report::default() }
+                    let waiting = report.waiting && !self.chain.is_quarantined(peer);
+                    let survey = report.survey;
+                    Report { reach: 1, survey, needs_period, waiting, ..Report::default() }
                 } else {
                     return Err(Rejection::Forbidden("a leaf that reports for others"));
                 };

@@ -1,14 +1,14 @@
 //! Every station follows the same seals, and holds the model that the accepted values add up to.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use relaywood_optim::Params;
 use relaywood_proto::{
-    Amendment, Change, Digest, Entry, Event, Message, Node, Parcel, Round, StationId, Terms, Trust,
+    Amendment, Change, Digest, Event, Message, Node, Parcel, Round, StationId, Terms, Trust,
     Update, Vector, Verdict,
 };
 
-use super::{Checked, Checker, require};
+use super::{Checked, Checker, Violation, require};
 use crate::record::Sealed;
 use crate::{Happening, Record, Scenario};
 
@@ -48,7 +48,8 @@ impl SameModel {
         }
     }
 
-    fn replay(&mut self, record: &Record, Sealed { seal, manifest, .. }: &Sealed) -> Checked {
+    fn replay(&mut self, record: &Record, sealed: &Sealed) -> Checked {
+        let Sealed { seal, manifest, .. } = sealed;
         let (round, fragment) = (seal.round, record.layout.fragment_of(seal.round));
         let mut sum = Vector::zeros(record.layout.len(fragment));
         // A removal takes effect once the station has given up any seat.
@@ -57,22 +58,7 @@ impl SameModel {
         }
         require!(seal.stations == self.stations, "round {round} divides by {}", seal.stations);
         self.removal_ordered |= seal.amendments.iter().any(is_removal);
-        // What a liar logged is no guide to what it sent.
-        let mut named = BTreeSet::new();
-        for parcel in self.lies.remove(&round).unwrap_or_default() {
-            let own = |entry: &Entry| record.is_liar(entry.id.origin) && manifest.contains(entry);
-            let len = sum.0.len();
-            let values = parcel.sum.unpack(len).ok().filter(|_| parcel.manifest.iter().all(own));
-            let lawful = |values: &Vector| {
-                seal.terms.is_some_and(|terms| values.norm() <= terms.cap_steps(self.stations))
-            };
-            if let Some(values) = values.filter(lawful)
-                && parcel.manifest.iter().all(|entry| named.insert(entry.id))
-            {
-                sum.add(&values);
-            }
-        }
-        for entry in manifest.iter().filter(|entry| !named.contains(&entry.id)) {
+        for entry in manifest.iter().filter(|entry| !record.is_liar(entry.id.origin)) {
             let update = &record.updates[&entry.id].update;
             require!(update.fragment == fragment, "{} went to the wrong fragment", entry.id);
             let share =
@@ -80,6 +66,7 @@ impl SameModel {
             require!(share.is_some(), "round {round} gives {} no value", entry.id);
             share.inspect(|share| sum.add(share));
         }
+        let sum = self.with_lie(record, sealed, sum)?;
         require!(sum.digest() == seal.sum, "round {round}'s sum is not that of its updates");
         require!(sum.checksum() == seal.checksum, "round {round}'s checksum is wrong");
         let idle = sum.0.iter().all(|value| *value == 0);
@@ -95,6 +82,31 @@ impl SameModel {
         );
         states.push(after);
         Ok(())
+    }
+
+    /// What a liar logged is no guide to what it sent. Its share of a round must be some parcel that it
+    /// sent there, which names just its entries in the seal and is within the cap.
+    fn with_lie(
+        &mut self,
+        record: &Record,
+        sealed: &Sealed,
+        honest: Vector,
+    ) -> Result<Vector, Violation> {
+        let (seal, parcels) = (&sealed.seal, self.lies.remove(&sealed.seal.round));
+        let entries = sealed.manifest.iter().filter(|entry| record.is_liar(entry.id.origin));
+        if entries.clone().next().is_none() {
+            return Ok(honest);
+        }
+        let cap = seal.terms.map_or(0.0, |terms| terms.cap_steps(self.stations));
+        let mut sums = parcels.iter().flatten().filter_map(|parcel| {
+            let mut sum = parcel.sum.unpack(honest.0.len()).ok()?;
+            let lawful = parcel.manifest.iter().eq(entries.clone()) && sum.norm() <= cap;
+            sum.add(&honest);
+            lawful.then_some(sum)
+        });
+        let detail =
+            || format!("round {} holds no lawful parcel for the liar's entries", seal.round);
+        sums.find(|sum| sum.digest() == seal.sum).ok_or_else(|| Violation::new(PROMISE, detail()))
     }
 }
 

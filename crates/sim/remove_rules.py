@@ -31,7 +31,7 @@ def patched(rule: dict, proto: Path) -> dict[Path, str]:
 
 
 def search(copy: Path, seeds: int, threads: int) -> str:
-    """The first objection, from the seeds or else from the directed tests."""
+    """The first objection from the seeds, and the directed tests that fail."""
 
     def cargo(command: str, *arguments: str) -> subprocess.CompletedProcess[str]:
         line = ["cargo", command, "-q", "--release", "-p", "relaywood-sim", *arguments]
@@ -41,13 +41,12 @@ def search(copy: Path, seeds: int, threads: int) -> str:
     if build.returncode:
         sys.exit(build.stderr)
     run = cargo("run", "--", "run", str(seeds), f"--threads={threads}", "--max-failures=1")
-    if run.returncode:
-        return run.stdout.splitlines()[0]
-    test = cargo("test", "--test=council", "--test=rules")
+    objection = run.stdout.splitlines()[0] if run.returncode else f"none in {seeds} seeds"
+    test = cargo("test", "--no-fail-fast", "--test=council", "--test=rules")
     failed = [line.split()[1] for line in test.stdout.splitlines() if line.startswith("---- ")]
     if test.returncode and not failed:
         sys.exit(test.stderr)
-    return f"test {failed[0]}" if failed else f"NOT NOTICED in {seeds} seeds"
+    return f"{objection} | {', '.join(sorted(failed)) or 'none'}"
 
 
 def main() -> None:

@@ -241,6 +241,8 @@ impl Network {
         let Some(socket) = self.socket(end) else { return };
         (socket.closed, socket.vanished) = (true, silently);
         let unsent = socket.flights.iter().position(|flight| flight.leaves > now);
+        // After a power cut, nobody sends again what has vanished on the way.
+        let unsent = if silently && socket.retry.is_some() { Some(0) } else { unsent };
         socket.flights.truncate(unsent.unwrap_or(usize::MAX));
         if both {
             self.connections.remove(&end.connection);

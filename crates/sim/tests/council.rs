@@ -3,7 +3,7 @@
 use relaywood_proto::{MS, Micros, SECOND, StationId};
 use relaywood_sim::{Fault, Harm, Loss, Scenario, Target, World};
 
-const CALM_AT: Micros = 40 * SECOND;
+const CALM_AT: Micros = 20 * SECOND;
 const CUT_OFF: Harm = Harm::Partition { inward: true, outward: true };
 
 fn crash(loss: Loss) -> Harm {
@@ -53,16 +53,32 @@ fn a_member_that_knows_its_log_is_short_votes_for_none_as_short() {
     }
 }
 
-/// A leader that has been deposed while it was paused is the first to hear from the wiped member.
+/// A leader that was deposed while it was paused is the only one that the forgetful member can ask.
 #[test]
 fn a_deposed_leader_cannot_admit_a_member() {
+    let power_cut = |loss| Harm::Crash { loss, silent: true };
     let faults = vec![
-        fault(5_000, 10_000, &[0], Harm::Pause),
-        fault(9_900, 20_000, &[2], crash(Loss::Unsynced)),
-        fault(9_900, 9_950, &[1], crash(Loss::Recent(6 * SECOND))),
-        fault(4_999, 9_900, &[0], CUT_OFF),
+        fault(4_999, 9_950, &[0], CUT_OFF),
+        fault(5_000, 12_000, &[0], Harm::Pause),
+        fault(9_900, 20_000, &[2], power_cut(Loss::Unsynced)),
+        fault(9_900, 12_001, &[1], power_cut(Loss::Recent(6 * SECOND))),
     ];
     assert_eq!(council_of(3, faults).run().unwrap().disks_lost, 1);
+}
+
+/// The paused leader holds an acknowledgement that 1 has forgotten. With one more from 2 it would
+/// commit a seal, while 1, 3 and 4 commit another.
+#[test]
+fn an_acknowledgement_that_was_forgotten_commits_nothing_later() {
+    for split_ms in (6_200..7_600).step_by(100) {
+        let faults = vec![
+            fault(5_000, 5_500, &[2, 3, 4], crash(Loss::Unsynced)),
+            fault(5_150, 10_000, &[0], Harm::Pause),
+            fault(5_160, 5_500, &[1], crash(Loss::Recent(SECOND))),
+            fault(split_ms, 12_000, &[0, 2], CUT_OFF),
+        ];
+        council_of(5, faults).run().unwrap();
+    }
 }
 
 #[test]

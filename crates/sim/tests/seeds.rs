@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use relaywood_sim::{Scenario, World, sweep};
+use relaywood_sim::{Scenario, World, run_seed, sweep};
 
 #[test]
 fn the_first_seeds_keep_every_promise() {
@@ -19,6 +19,18 @@ fn the_first_seeds_keep_every_promise() {
         tally.refoundings,
     ];
     assert!(reached.iter().all(|count| *count > 0), "the seeds have gone soft: {tally:?}");
+}
+
+/// Seeds that once failed. `journal/what-the-simulator-found.md` says why.
+#[test]
+fn the_seeds_that_found_bugs_still_pass() {
+    let seeds = [
+        122, 224, 373, 1065, 1129, 1350, 1360, 1557, 1930, 2113, 2390, 2493, 2582, 3047, 3933,
+        4150, 4293, 4407, 4520, 5120,
+    ];
+    for seed in seeds {
+        run_seed(seed).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+    }
 }
 
 fn trace(seed: u64) -> Vec<String> {

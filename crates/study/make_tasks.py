@@ -88,6 +88,12 @@ def spirals(station, rows):
     return 2 * radius[:, None] * np.stack([np.cos(angle), np.sin(angle)], 1), y
 
 
+def parity(station, rows):
+    """No feature says anything alone, so too much weight decay leaves a model at chance."""
+    x = rng.normal(size=(rows, 12)) + 0.5 * np.eye(12)[region(station)]
+    return x, 2 * (x[:, :3].prod(1) > 0) + (x[:, 3:5].prod(1) > 0)
+
+
 def mislabelled(x, y):
     return x, np.where(rng.random(len(y)) < 0.2, rng.integers(CLASSES, size=len(y)), y)
 
@@ -111,6 +117,7 @@ def main():
         "noisy": drawn(mapped(clusters(skewed_labels(), spread=1.5), mislabelled), lambda: 128),
         "spirals": drawn(spirals, lambda: 128),
         "digits": digits(),
+        "parity": drawn(parity, lambda: 128),
     }
     for name, (shards, test) in tasks.items():
         folder = Path(sys.argv[1]) / name

@@ -149,7 +149,7 @@ impl Learner {
     fn penalise_and_whiten(&mut self, steps: f32) {
         let Some((weights, whitener, step)) = &self.seen else { return };
         for (strip, inputs) in whitener.strips() {
-            let decay = steps * (step.decay_per_input * inputs as f32).min(step.most_decay);
+            let decay = steps * step.decay_per_input * inputs as f32;
             let pairs = self.gradient_sum[strip.clone()].iter_mut().zip(&weights[strip]);
             pairs.for_each(|(sum, w)| *sum += decay * w);
         }

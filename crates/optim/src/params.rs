@@ -25,8 +25,6 @@ pub struct Step {
     pub trend_momentum: f32,
     /// The L2 penalty on a tensor, for each of its inputs.
     pub decay_per_input: f32,
-    /// The greatest L2 penalty on any tensor.
-    pub most_decay: f32,
     /// The tuner's memory. It rides in the seal so that it survives a change of leader.
     pub(crate) progress: Progress,
 }
@@ -49,7 +47,7 @@ impl Step {
     /// Whether the step is safe to apply.
     pub fn is_sane(&self) -> bool {
         let Progress { age, refreshed_at, rate, turnout, usual_turnout } = self.progress;
-        let own = [self.reach(), self.foresight, self.decay_per_input, self.most_decay];
+        let own = [self.reach(), self.foresight, self.decay_per_input];
         let mut amounts = own.into_iter().chain([age, refreshed_at, rate, turnout, usual_turnout]);
         (0.0..1.0).contains(&self.momentum)
             && (0.0..1.0).contains(&self.trend_momentum)

@@ -22,6 +22,9 @@ const TURNOUT_POWER: f32 = 4.0;
 const SLOWEST_PACE: f32 = 0.02;
 /// A lower turnout becomes the usual one over this many lags, plus the run's age.
 const PATIENCE: f32 = 20.0;
+/// Turnout is averaged over a lag, and at least this many sweeps: slow links deliver in lumps.
+const TURNOUT_SWEEPS: f32 = 8.0;
+/// Above this turnout the rate is shared out.
 const CROWDED_TURNOUT: f32 = 1.3;
 /// The velocity's trend is taken over this many lags, if a lag is more than this many sweeps.
 const TREND_LAGS: f32 = 0.15;
@@ -36,13 +39,12 @@ const MOST_ADAM_STEPS: f32 = 5.0;
 const ADAM_EPSILON: f32 = 1e-8;
 /// The weight of new sums in the whitening, per lag.
 const REFRESH_PER_LAG: f32 = 0.23;
-/// The L2 penalty per input is this, times a power of the loss, over a power of the rows.
-const DECAY: f32 = 4e-05;
+/// The L2 penalty per input at a loss of 1 and this many rows. It follows a power of their ratio.
+const DECAY: f32 = 4.3e-05;
 const DECAY_ROWS: f32 = 32_768.0;
-const DECAY_ROWS_POWER: f32 = 0.8;
-const DECAY_LOSS_POWER: f32 = 0.6;
-/// The most L2 penalty, against the one that stopping synchronous SGD on time amounts to.
-const MOST_DECAY: f32 = 0.3;
+const DECAY_POWER: f32 = 0.6;
+/// Stopping SGD on time acts like a penalty per input of this, over its rate times its steps.
+const HINTED_DECAY: f32 = 0.005;
 /// Skewed gradients only cancel if none is shortened, so the clip is far above the usual norm.
 const CLIP_NORMS: f32 = 4.0;
 /// The grid, against the root mean square of a station's update.
@@ -175,7 +177,11 @@ impl Conditions<'_> {
         let Some(rows) = self.survey.typical_rows() else { return 0.0 };
         let scarcity = DECAY_ROWS / (rows * self.stations as f32);
         let noise = self.survey.typical_loss().min(2.0);
-        DECAY * scarcity.powf(DECAY_ROWS_POWER) * noise.powf(DECAY_LOSS_POWER)
+        let for_data = DECAY * (scarcity * noise).powf(DECAY_POWER);
+        // A task that takes a high rate for many steps needs large weights. The hint may be wrong,
+        // so it gets only half a say.
+        let for_hint = HINTED_DECAY / (self.sync_rate * self.synchronous_steps());
+        for_data * (for_hint / for_data).min(1.0).sqrt()
     }
 }
 
@@ -200,7 +206,7 @@ impl Progress {
     /// The stations that are left when others fall silent pull towards their own data, so the
     /// model waits for a while. In time it takes the smaller turnout as usual, and goes on.
     fn take_pace(&mut self, turnout: f32, lag: f32) -> f32 {
-        self.turnout += (turnout - self.turnout) / lag;
+        self.turnout += (turnout - self.turnout) / lag.max(TURNOUT_SWEEPS);
         let fading = 1.0 - 1.0 / (lag * (PATIENCE + self.age));
         self.usual_turnout = (self.usual_turnout * fading).max(self.turnout.min(1.0));
         let share = self.turnout / (FULL_TURNOUT * self.usual_turnout).max(f32::MIN_POSITIVE);
@@ -295,7 +301,6 @@ pub fn step(now: &Conditions, previous: &Step, params: &Params, round: Gathered)
         foresight: recipe.foresight * lag + recipe.foresight_of_memory * (aim.memory - 1.0),
         trend_momentum: if lag > TREND_FROM { 1.0 - 1.0 / (1.0 + TREND_LAGS * lag) } else { 0.0 },
         decay_per_input: now.decay_per_input(),
-        most_decay: (MOST_DECAY / (now.sync_rate * now.synchronous_steps())).min(1.0),
         progress,
     }
 }

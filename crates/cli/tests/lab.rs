@@ -145,6 +145,26 @@ fn the_ledger_agrees_with_the_audit_even_at_a_station_that_restarted() {
 }
 
 #[test]
+fn a_synchronous_step_waits_for_every_station_and_outlives_a_dead_one() {
+    let plan = "[protocol]\nfragments = 2\nlockstep = { steps = 20, speed = 1, memory = 1 }\n";
+    let lab = Lab::new(8, 8, &format!("{plan}{}", fault(3.0, 99.0, "kill", "'mid-tree'", "")));
+    lab.run(&["--no-baseline"]);
+    let events = lab.events();
+    let named = |seal: &Value| seal["full"].as_array().unwrap().len();
+    let sizes: Vec<_> = events.iter().filter(|e| e["event"] == "applied").map(named).collect();
+    assert!(sizes.contains(&8) && sizes.contains(&7), "{sizes:?}");
+    // The speeds differ tenfold, and yet nobody makes more than one update to a fragment a sweep.
+    for station in 0..8 {
+        let own = events.iter().filter(|e| e["event"] == "accepted" && e["station"] == station);
+        let mut bases: Vec<_> = own.map(|e| (e["base"].as_u64(), e["fragment"].as_u64())).collect();
+        let updates = bases.len();
+        bases.sort_unstable();
+        bases.dedup();
+        assert_eq!(bases.len(), updates);
+    }
+}
+
+#[test]
 #[ignore = "needs python3 with numpy; scripts/test runs it"]
 fn a_checker_in_another_language_rebuilds_the_model() {
     let limits = "[limits]\nstaleness_bound = 8\nrefuse_after = 24\n[protocol]\nfragments = 2\n";

@@ -3,8 +3,6 @@
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::thread::{Scope, ScopedJoinHandle};
 
-use rand::seq::IndexedRandom;
-
 use crate::cluster::Cluster;
 use crate::control::Order;
 use crate::stats::Spread;
@@ -51,8 +49,8 @@ impl<'scope> Sampler<'scope> {
         Sampler { number: 0, asked_s, awaited: 0, models: Vec::new(), scorer, curve }
     }
 
-    /// Asks for the next point's models, if it is due. Any running station may be drawn, even one
-    /// that is cut off.
+    /// Asks for the next point's models, if it is due. The stations asked are the median of all
+    /// that are running, cut off or not, by how far they have followed the seals.
     pub fn advance(&mut self, at_s: f64, cluster: &Cluster) {
         let gap_s = if self.awaited > 0 { PATIENCE_S } else { MIN_GAP_S.max(at_s / 100.0) };
         if at_s < self.asked_s + gap_s {
@@ -60,7 +58,10 @@ impl<'scope> Sampler<'scope> {
         }
         self.score(at_s);
         (self.number, self.asked_s, self.awaited) = (self.number + 1, at_s, 0);
-        for station in cluster.running().choose_multiple(&mut rand::rng(), SAMPLED) {
+        let mut running = cluster.running();
+        running.sort_by_cached_key(|station| cluster.rows()[*station].round.get());
+        for station in running.iter().skip(running.len().saturating_sub(SAMPLED) / 2).take(SAMPLED)
+        {
             cluster.order(*station, &Order::Sample(self.number));
             self.awaited += 1;
         }

@@ -13,7 +13,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 use crate::clock::now_us;
 use crate::cluster::{Cluster, News, Usage};
 use crate::control::{Order, Reply, Standing};
-use crate::faults::{Episode, Injector};
+use crate::faults::{Episode, Injector, Tree};
 use crate::founding::Founding;
 use crate::scenario::Scenario;
 use curve::Sampler;
@@ -238,6 +238,11 @@ impl Run<'_> {
             }
         }
         self.seen.end_us = now_us();
+        if Tree::observe(&self.cluster).is_none() {
+            let why = "nobody led the council at the end, so updates that were still waiting in live \
+                       stations' logs count as lost; a majority of its members or disks may be gone";
+            self.seen.warnings.push(why.into());
+        }
         Ok(())
     }
 

@@ -100,12 +100,14 @@ fn overlapping_faults_of_every_kind_lose_nothing() {
         fault(4.0, 1.0, "rollback", "[2, 3]", "age_s = 2"),
         fault(4.5, 1.0, "kill", "[3]", ""),
         fault(7.0, 99.0, "wipe", "'leader'", ""),
-        "[[fault]]\nat_s = 8\nkind = 'kill'\ntarget = [4]".into(),
+        // The late-joiner has no seat. The rollback and the wipe may already have taken two of the
+        // council's five disks, and with a third gone only an operator can get the run going again.
+        "[[fault]]\nat_s = 8\nkind = 'kill'\ntarget = [9]".into(),
     ];
     let lab = Lab::new(10, 10, &faults.concat());
     let report = lab.run(&["--no-baseline"]);
     assert_eq!((&report["stations"], &report["live_stations"]), (&10.into(), &9.into()));
-    assert!(!lab.out().join("models/station-0004.safetensors").exists());
+    assert!(!lab.out().join("models/station-0009.safetensors").exists());
     let starts = |event: &&Value| event["event"] == "start" && event["station"] == 3;
     assert!(lab.events().iter().filter(starts).count() >= 2);
 }

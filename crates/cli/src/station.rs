@@ -22,6 +22,13 @@ const COMPLAIN_AFTER: Duration = Duration::from_secs(3);
 pub enum Command {
     /// Make a station's folder and key, and a card to send to the operator
     Enrol(Enrol),
+    /// Take up the operator's invitation, for a station that a script will run
+    Join {
+        /// The station's folder
+        folder: PathBuf,
+        /// The operator's invitation
+        invitation: PathBuf,
+    },
     /// Run a station until its run closes. The same command resumes it
     Run(Run),
     /// Write a station's copy of the model as safetensors
@@ -75,6 +82,13 @@ impl Command {
                 let card = Card { name, key: [0; 32], region, address, link_mbit };
                 let card = Folder::enrol(&folder, card, &Local { listen, monitor })?;
                 println!("Send {} to the operator. It holds nothing secret.", card.display());
+            }
+            Command::Join { folder, invitation } => {
+                let folder = Folder::join(&folder, &invitation)?;
+                println!(
+                    "The station has joined run '{}', and can be started.",
+                    folder.genesis().name
+                );
             }
             Command::Run(run) => run.run()?,
             Command::Export { folder, to } => {

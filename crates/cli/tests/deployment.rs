@@ -174,8 +174,9 @@ fn the_roster_changes_while_training_goes_on() {
     site.kill("nat");
 
     site.enrol("late", true);
-    site.fails("run late --invitation op/invitation", "not on the roster");
+    site.fails("join late op/invitation", "not on the roster");
     site.ok("add op --partly-trusted late/card.toml");
+    site.ok("join late op/invitation");
     site.start("late");
     site.see_training(&["late"]);
     site.ok("trust op late full");

@@ -1,6 +1,7 @@
 //! The `relaywood` command.
 
 mod builtin;
+mod history;
 mod lab;
 mod ledger;
 mod logging;
@@ -38,6 +39,8 @@ enum Command {
     Status(status::Status),
     /// Show what became of updates, by station, update, round or verdict
     Ledger(ledger::Ledger),
+    /// Print one station's own record, as JSON lines
+    History(history::History),
 }
 
 fn main() -> ExitCode {
@@ -49,6 +52,7 @@ fn main() -> ExitCode {
         Command::Operator(command) => command.run(),
         Command::Status(command) => command.run(),
         Command::Ledger(command) => command.run(),
+        Command::History(command) => command.run(),
     };
     outcome.unwrap_or_else(|error| {
         eprintln!("error: {}", format!("{error:#}").trim_end());

@@ -1,4 +1,4 @@
-//! What `status` and `ledger` share: finding a station's folder, and writing for people.
+//! What `status`, `ledger` and `history` share: finding a station's folder, and writing for people.
 
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};

@@ -126,6 +126,11 @@ fn the_ledger_agrees_with_the_audit_even_at_a_station_that_restarted() {
         command.arg("ledger").arg(lab.out().join("stations/0004")).arg("--json");
         objects(command.args(options.split_whitespace()).output().unwrap().stdout)
     };
+    let own = Command::new(RELAYWOOD).arg("history").arg(lab.out().join("stations/0004")).output();
+    assert_eq!(
+        own.unwrap().stdout,
+        lab.history().args(["--station", "4"]).output().unwrap().stdout
+    );
     let accounts = ledger("");
     let total =
         |key| accounts.iter().map(|line| line["updates"][key].as_u64().unwrap()).sum::<u64>();

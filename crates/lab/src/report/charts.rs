@@ -119,7 +119,7 @@ impl Report {
 
     fn draw_sealing(&self, area: &Area) -> Result<()> {
         let line = |rate: fn(&Slice) -> f64| -> Vec<_> {
-            self.sealing.iter().map(|s| (s.at_s, rate(s))).collect()
+            self.sealing.iter().flat_map(|s| [(s.start_s, rate(s)), (s.end_s, rate(s))]).collect()
         };
         let lines = [
             (line(|s| s.full), GREEN),

@@ -132,7 +132,7 @@ impl Report {
                     None => { span.unchecked { "– " } }
                 }
                 (check.promise)
-                @if let Some(measured) = check.note.clone().or_else(|| self.measured(check.name)) {
+                @if let Some(measured) = check.note.clone().or_else(|| self.measured(check.name)).filter(|text| !check.examples.contains(text)) {
                     span.faint { ": " (measured) }
                 }
                 @if check.violations > 0 {

@@ -14,8 +14,8 @@ const ROUNDS_A_SLICE: f64 = 5.0;
 /// The updates sealed in one slice of the run, each a second.
 #[derive(Clone, Copy, Debug, Default, Serialize)]
 pub struct Slice {
-    /// The slice's middle.
-    pub at_s: f64,
+    pub start_s: f64,
+    pub end_s: f64,
     pub full: f64,
     pub down_weighted: f64,
     pub refused: f64,
@@ -29,7 +29,7 @@ pub fn slices(seen: &Observed, records: &Records) -> Vec<Slice> {
     let (mut slices, mut start_s) = (Vec::new(), 0.0);
     for chunk in sealed.chunks(rounds) {
         let end_s = seconds(seen.go_us, chunk[chunk.len() - 1].at_us).max(start_s + 1e-3);
-        let mut slice = Slice { at_s: start_s.midpoint(end_s), ..Slice::default() };
+        let mut slice = Slice { start_s, end_s, ..Slice::default() };
         for entry in chunk.iter().flat_map(|sealed| &sealed.seal.manifest) {
             let rate = match entry.verdict {
                 Verdict::Full => &mut slice.full,

@@ -170,18 +170,24 @@ impl CensusMessage {
 }
 
 impl Bulletin {
-    /// Sums up the stations. Only those that are training count in the figures.
+    /// Sums up the stations that are training. An idle one's last loss still counts, or the mean would
+    /// jump to that of the slowest stations' data whenever the fast ones stop first.
     pub(crate) fn of(
         elapsed_ms: u64,
         stations: impl Iterator<Item = (Condition, Option<Vitals>)>,
     ) -> Bulletin {
-        let (mut conditions, mut training) = ([0; Condition::ALL.len()], Vec::new());
+        let mut conditions = [0; Condition::ALL.len()];
+        let (mut training, mut losses) = (Vec::new(), Vec::new());
         for (condition, vitals) in stations {
             conditions[condition as usize] += 1;
-            let is_training = matches!(condition, Condition::Well | Condition::Slow);
-            training.extend(vitals.filter(|vitals| is_training && vitals.step_ms > 0));
+            let Some(vitals) =
+                vitals.filter(|vitals| vitals.step_ms > 0 && condition <= Condition::Slow)
+            else {
+                continue;
+            };
+            losses.push(f64::from(vitals.loss));
+            training.extend((condition != Condition::Idle).then_some(vitals));
         }
-        let mut losses: Vec<_> = training.iter().map(|vitals| f64::from(vitals.loss)).collect();
         losses.sort_by(f64::total_cmp);
         let middle = &losses[losses.len() / 10..losses.len() - losses.len() / 10];
         Bulletin {

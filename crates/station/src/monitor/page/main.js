@@ -13,7 +13,7 @@ const PATIENCE = 10;
 
 const part = (id) => document.getElementById(id);
 const milliseconds = (ms) => duration(ms / 1000);
-const some = (ids) => ids.slice(0, 3).join(", ") + (ids.length > 3 ? ` and ${ids.length - 3} more` : "");
+const some = (ids) => ids.slice(0, 2).join(", ") + (ids.length > 2 ? ` +${ids.length - 2}` : "");
 const labelled = (condition, text) => html("span", {}, icon(mark(condition, 0, 0, 5.5)), text);
 const tally = (stations, condition) => stations.filter((s) => s.condition === condition).length;
 
@@ -23,7 +23,7 @@ let incomplete = 0;
 function showTiles({ stations, updates, recent, curve, staleness_bound }) {
   const now = recent.findLast((summary) => summary.ago_s < STALE_S && summary.steps_per_s > 0);
   const others = CONDITIONS.slice(1).reverse().map((name) => [tally(stations, name), words(name)]);
-  const unwell = others.filter(([number]) => number).map((pair) => pair.join(" ")).join(", ");
+  const unwell = others.filter(([number]) => number).map((pair) => pair.join("\u00a0")).join(", ");
   const sealed = updates.full + updates.down_weighted + updates.refused;
   const tiles = [
     ["Stations well", `${count(tally(stations, "well"))} of ${count(stations.length)}`, unwell || "none needs attention"],

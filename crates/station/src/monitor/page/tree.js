@@ -3,12 +3,14 @@
 // Stations are placed by the plan and joined as they really are. So they stay where they are through
 // a fault, and a repair shows as a detour.
 
-import { mark, svg, words } from "./common.js";
+import { SHAPES, mark, svg, words } from "./common.js";
 
-const RIM = 345;
-/** With more stations than this, those that are well and have no children are not named. */
+/** The radius of the whole, and of the room that is kept for the leader. */
+const [RIM, HUB] = [345, 36];
+/** With more stations than this, only the council and those in most trouble are named. */
 const FEW = 48;
-const MAX_NAMED = 24;
+const MAX_NAMED = 20;
+const CONDITIONS = Object.keys(SHAPES);
 
 const polar = (angle, radius) => [radius * Math.sin(angle), -radius * Math.cos(angle)];
 
@@ -55,10 +57,12 @@ function place(nodes, size) {
   let angle = 0;
   return regions.map(([region, members]) => {
     const start = angle;
+    let relays = 0;
     inFamilies(members, nodes).forEach((node, i) => {
       node.angle = start + (gap / 2 + i + 0.5) * slot;
       const ring = inner + (1 + (i % rings)) * pitch;
-      const relay = (inner * (node.depth + 0.4)) / (deepest + 1.2);
+      const stagger = rings > 1 && node.children.length ? (relays++ % 3) / 10 : 0;
+      const relay = HUB + ((inner - HUB) * (node.depth - 0.2 + stagger)) / (deepest + 0.6);
       node.radius = node.depth === 0 ? 0 : node.children.length ? relay : ring;
     });
     angle += (members.length + gap) * slot;
@@ -88,38 +92,44 @@ function drawEdges(nodes, centre, width) {
     paths[kind] += `M${polar(node.angle, node.radius)}Q${bend} ${polar(parent.angle, parent.radius)}`;
   }
   return Object.entries(paths).map(([kind, d]) =>
-    svg("path", { class: kind, d, "stroke-width": kind === "edge" ? width : 1.5 * width }),
+    svg("path", { class: kind, d, "stroke-width": kind === "edge" ? width : Math.max(1, 1.3 * width) }),
   );
 }
 
-function drawStation(node, size, isNamed, onPick) {
+function drawStation(node, size, onPick) {
   const [x, y] = polar(node.angle, node.radius);
-  const standsOut = node.children.length || node.depth === 0 || isNamed;
-  const radius = standsOut ? Math.max(size, node.condition === "well" ? 4.5 : 7) : size;
+  const least = node.standsOut ? 7 : node.children.length || node.council ? 4 : 0;
+  const radius = Math.max(size, least);
   const shape = mark(node.condition, x, y, radius);
   shape.dataset.station = node.id;
   shape.append(svg("title", {}, `${node.id} ${node.name}: ${words(node.condition)}`));
   shape.addEventListener("pointerdown", () => onPick(node.id));
-  const parts = [shape];
-  if (node.council) parts.push(svg("circle", { class: "seat", cx: x, cy: y, r: radius + 3.5 }));
-  if (isNamed) parts.push(svg("text", { class: "id", x, y: y - radius - 12 }, node.id));
-  return parts;
+  return node.council ? [shape, svg("circle", { class: "seat", cx: x, cy: y, r: radius + 3.5 })] : [shape];
+}
+
+/** Names the stations in order, leaving out any name that would cover an earlier one. */
+function drawNames(nodes, size) {
+  const taken = [];
+  return nodes.flatMap((node) => {
+    const [x, y] = polar(node.angle, node.radius);
+    if (taken.some(([u, v]) => Math.abs(u - x) < 28 && Math.abs(v - y) < 14)) return [];
+    taken.push([x, y]);
+    return svg("text", { class: "id", x, y: y - Math.max(size, 6) - 11 }, node.id);
+  });
 }
 
 export function drawTree(parent, { stations, leader }, onPick) {
   const size = Math.max(2.9, Math.min(9, 75 / Math.sqrt(stations.length)));
   const nodes = plant(stations, leader);
   const sectors = place(nodes, size);
-  const all = [...nodes.values()];
-  const isUnwell = (node) => node.condition !== "well";
-  const fewUnwell = all.filter(isUnwell).length <= MAX_NAMED;
-  const isNamed = (node) =>
-    all.length <= FEW || node.council || (isUnwell(node) && (fewUnwell || node.children.length > 0));
-  // Those that need attention are drawn last, so that nothing hides them.
-  all.sort((a, b) => isUnwell(a) - isUnwell(b));
+  const rank = (node) => CONDITIONS.indexOf(node.condition);
+  const worstFirst = [...nodes.values()].sort((a, b) => rank(b) - rank(a) || b.children.length - a.children.length);
+  const troubled = worstFirst.slice(0, MAX_NAMED).filter((node) => rank(node) > CONDITIONS.indexOf("idle"));
+  troubled.forEach((node) => (node.standsOut = true));
   parent.replaceChildren(
     ...sectors.flatMap((sector) => drawSector(sector, sectors.length)),
     ...drawEdges(nodes, leader, size / 6),
-    ...all.flatMap((node) => drawStation(node, size, isNamed(node), onPick)),
+    ...worstFirst.toReversed().flatMap((node) => drawStation(node, size, onPick)),
+    ...drawNames(worstFirst.filter((node) => nodes.size <= FEW || node.standsOut || node.council), size),
   );
 }

@@ -1,9 +1,7 @@
 //! Log lines on standard error.
 
-use std::io::{IsTerminal, stderr};
-
 use clap::{Args, ValueEnum};
-use tracing_subscriber::filter::LevelFilter;
+use relaywood_station::monitor::{LevelFilter, log_to_stderr};
 
 #[derive(Args)]
 #[command(next_help_heading = "Logging")]
@@ -36,12 +34,6 @@ enum Format {
 
 impl Logging {
     pub fn start(&self) {
-        let lines = tracing_subscriber::fmt().with_writer(stderr).with_max_level(self.log);
-        // A log that cannot be written must not stop a station.
-        let lines = lines.with_target(false).log_internal_errors(false);
-        match self.log_format {
-            Format::Text => lines.with_ansi(stderr().is_terminal()).init(),
-            Format::Json => lines.json().flatten_event(true).init(),
-        }
+        log_to_stderr(self.log, matches!(self.log_format, Format::Json));
     }
 }

@@ -15,8 +15,10 @@ pub fn station_folder(folder: &Path, needed: &Path) -> Option<PathBuf> {
 
 /// Runs `write` with an output whose tabs become aligned columns. A closed pipe is no error.
 pub fn with_columns(write: impl FnOnce(&mut dyn Write) -> Result<()>) -> Result<()> {
-    let mut out = TabWriter::new(io::BufWriter::new(io::stdout().lock()));
+    let mut stdout = io::BufWriter::new(io::stdout().lock());
+    let mut out = TabWriter::new(&mut stdout);
     let written = write(&mut out).and_then(|()| Ok(out.flush()?));
+    let written = written.and_then(|()| Ok(stdout.flush()?));
     let is_closed = |error: &io::Error| error.kind() == io::ErrorKind::BrokenPipe;
     written.or_else(
         |error| if error.downcast_ref().is_some_and(is_closed) { Ok(()) } else { Err(error) },

@@ -118,7 +118,6 @@ impl Run {
         let is_interrupted = || interrupted.load(Ordering::Relaxed);
         let station = Station::start(folder.config()?)?;
         println!("Station {} of run '{}' has started.", station.id(), folder.genesis().name);
-        station.monitor_url().inspect(|url| println!("Its live page is at {url}"));
 
         let (mut trainer, mut progress) = (station.trainer(), Progress::new());
         while !is_interrupted() {

@@ -106,7 +106,10 @@ fn summary(out: &mut dyn Write, overview: &Overview, url: &str) -> io::Result<()
     let Some(latest) = latest.filter(|_| overview.leader.is_some()) else { return Ok(()) };
     let first = overview.curve.first().map_or(latest.loss, |(_, loss)| *loss);
     let (loss, steps_per_s) = (latest.loss, latest.steps_per_s);
-    writeln!(out, "loss\t{loss:.4}, from {first:.4}, at {steps_per_s:.0} steps a second")?;
+    writeln!(out, "steps\t{steps_per_s:.0} a second")?;
+    if loss != 0.0 {
+        writeln!(out, "loss\t{loss:.4}, from {first:.4}")?;
+    }
     let (age, delivery) = (latest.staleness, latest.delivery_ms);
     let bound = overview.staleness_bound.unwrap_or(0);
     writeln!(out, "staleness\tmedian {} sweeps, worst {}, bound {bound}", age.p50, age.max)?;

@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use pyo3::prelude::*;
 use relaywood_proto::{Genesis, Node, UpdateId, Verdict};
 use relaywood_station::deploy::{Architecture, Folder};
+use relaywood_station::monitor::{LevelFilter, log_to_stderr};
 use relaywood_station::{self as station, Receipt, Trainer};
 
 use crate::tensors::{Flat, Readable, Sink, Source, Writable};
@@ -29,6 +30,13 @@ pub struct Station {
     genesis: Arc<Genesis>,
 }
 
+/// The lines do not go through Python's `logging`, because the station must never wait for the GIL.
+fn start_logging() {
+    let level = std::env::var("RELAYWOOD_LOG").ok().and_then(|level| level.parse().ok());
+    let as_json = std::env::var("RELAYWOOD_LOG_FORMAT").is_ok_and(|format| format == "json");
+    log_to_stderr(level.unwrap_or(LevelFilter::INFO), as_json);
+}
+
 #[pymethods]
 impl Station {
     #[new]
@@ -41,6 +49,7 @@ impl Station {
         let ours: Architecture =
             serde_json::from_str(description).map_err(|error| Error::new_err(error.to_string()))?;
         let weights = Flat::of(&weights)?;
+        start_logging();
         py.detach(|| Station::start(&folder, &ours, &weights)).map_err(raise)
     }
 

@@ -122,7 +122,7 @@ impl Census {
     }
 
     pub fn post(&mut self, now: Micros, bulletin: Bulletin) {
-        if bulletin.steps_per_s > 0.0 {
+        if bulletin.steps_per_s > 0.0 && bulletin.loss != 0.0 {
             self.curve.push(bulletin.elapsed_ms as f32 / 1e3, bulletin.loss);
         }
         if self.bulletins.len() == MAX_BULLETINS {

@@ -100,6 +100,7 @@ pub struct Bulletin {
     /// How many stations are in each of [`Condition::ALL`].
     pub conditions: [u32; Condition::ALL.len()],
     /// The mean loss, without the highest and the lowest tenth, so that a few cannot set it.
+    /// Zero if no trainer gives its loss.
     pub loss: f32,
     /// All the trainers' steps together.
     pub steps_per_s: f32,
@@ -185,7 +186,7 @@ impl Bulletin {
             else {
                 continue;
             };
-            losses.push(f64::from(vitals.loss));
+            losses.extend((vitals.loss != 0.0).then_some(f64::from(vitals.loss)));
             training.extend((condition != Condition::Idle).then_some(vitals));
         }
         losses.sort_by(f64::total_cmp);

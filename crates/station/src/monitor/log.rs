@@ -1,9 +1,25 @@
 //! The station's events as structured log lines.
 
+use std::io::{IsTerminal, stderr};
+
 use relaywood_proto::{Event, Micros, SECOND, Verdict};
 use tracing::{debug, info, warn};
+pub use tracing_subscriber::filter::LevelFilter;
 
 use crate::station::Shared;
+
+/// Writes the process's log lines to standard error, unless they already go somewhere.
+pub fn log_to_stderr(level: LevelFilter, as_json: bool) {
+    let lines = tracing_subscriber::fmt().with_writer(stderr).with_max_level(level);
+    // A log that cannot be written must not stop a station.
+    let lines = lines.with_target(false).log_internal_errors(false);
+    let started = if as_json {
+        lines.json().flatten_event(true).try_init()
+    } else {
+        lines.with_ansi(stderr().is_terminal()).try_init()
+    };
+    started.ok();
+}
 
 /// Lets one line a second through, and counts those that it stands for.
 #[derive(Default)]

@@ -133,7 +133,9 @@ impl Sheet {
         if bulletin.steps_per_s == 0.0 {
             return;
         }
-        self.put("run_loss", "The stations' trimmed mean training loss.", bulletin.loss);
+        if bulletin.loss != 0.0 {
+            self.put("run_loss", "The stations' trimmed mean training loss.", bulletin.loss);
+        }
         let spread = |values: [u32; 3], unit: f64| {
             let stations = ["median", "p99", "worst"].into_iter().zip(values);
             stations.map(move |(station, value)| ([station], f64::from(value) * unit))

@@ -22,6 +22,7 @@ use relaywood_proto::{Event, Genesis, StationId};
 use tokio::sync::oneshot;
 
 pub(crate) use self::log::Logger;
+pub use self::log::{LevelFilter, log_to_stderr};
 use self::metrics::Meters;
 pub use self::overview::{Overview, Refusals, Repairs, Row, Spread, Summary, Verdicts};
 use self::refusals::RecentRefusals;
@@ -99,6 +100,7 @@ impl Monitor {
             }
         };
         let thread = thread::Builder::new().name("monitor".to_owned()).spawn(serve);
+        tracing::info!(url, "serving the live page");
         Ok(Some(Monitor {
             url,
             running: Some((stop, thread.map_err(Error::Threads)?)),

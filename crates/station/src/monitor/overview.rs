@@ -69,7 +69,8 @@ pub struct Spread {
 pub struct Summary {
     /// How long ago it arrived.
     pub ago_s: f64,
-    /// The stations' mean training loss, without the highest and the lowest tenth.
+    /// The stations' mean training loss, without the highest and the lowest tenth. Zero if no
+    /// trainer gives its loss.
     pub loss: f32,
     /// All the trainers' steps together.
     pub steps_per_s: f32,

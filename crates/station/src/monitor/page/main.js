@@ -14,6 +14,7 @@ const PATIENCE = 10;
 const part = (id) => document.getElementById(id);
 const milliseconds = (ms) => duration(ms / 1000);
 const some = (ids) => ids.slice(0, 2).join(", ") + (ids.length > 2 ? ` +${ids.length - 2}` : "");
+const lossOf = (source) => (source?.loss ? source.loss.toPrecision(3) : null);
 const labelled = (condition, text) => html("span", {}, icon(mark(condition, 0, 0, 5.5)), text);
 const tally = (stations, condition) => stations.filter((s) => s.condition === condition).length;
 
@@ -27,7 +28,7 @@ function showTiles({ stations, updates, recent, curve, staleness_bound }) {
   const sealed = updates.full + updates.down_weighted + updates.refused;
   const tiles = [
     ["Stations well", `${count(tally(stations, "well"))} of ${count(stations.length)}`, unwell || "none needs attention"],
-    ["Training loss", now?.loss.toPrecision(3), curve.length && `from ${curve[0][1].toPrecision(3)}`],
+    ["Training loss", lossOf(now), curve.length && `from ${curve[0][1].toPrecision(3)}`],
     ["Steps a second", now && count(now.steps_per_s), `${count(sealed)} updates sealed`],
     ["Staleness", now && `${now.staleness.p50} sweeps`, now && `worst ${now.staleness.max}, bound ${staleness_bound}`],
     ["Delivery", now && milliseconds(now.delivery_ms.p50), now && `worst ${milliseconds(now.delivery_ms.max)}`],
@@ -101,7 +102,7 @@ function showStations({ stations, leader }) {
     vital("parent", (v) => v.parent),
     ["link Mbit", (s) => +s.link_mbit.toPrecision(3), "number"],
     vital("step", (v) => milliseconds(v.step_ms)),
-    vital("loss", (v) => v.loss.toPrecision(3)),
+    vital("loss", lossOf),
     vital("lag, rounds", (v) => v.lag_rounds),
     vital("staleness", (v) => v.staleness),
     vital("delivery", (v) => milliseconds(v.delivery_ms)),

@@ -208,7 +208,7 @@ fn total<'a, Key: Ord + Clone + 'a>(
 
 fn warnings(scenario: &Scenario, seen: &Observed, records: &Records) -> Vec<String> {
     let mut warnings = seen.warnings.clone();
-    let pace = seen.watch.overall();
+    let pace = seen.watch.unharmed;
     // A station's first step starts late, and its last is cut short.
     let unfinished = 1.5 * seen.live.len() as f64;
     if scenario.protocol.lockstep.is_none() && pace.taken < BUSY_PACE * pace.allowed - unfinished {

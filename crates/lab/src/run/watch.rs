@@ -19,6 +19,11 @@ pub struct Pace {
 }
 
 impl Pace {
+    fn add(&mut self, taken: f64, allowed: f64) {
+        self.taken += taken;
+        self.allowed += allowed;
+    }
+
     pub fn rate(&self) -> Option<f64> {
         (self.allowed > 0.0).then(|| self.taken / self.allowed)
     }
@@ -40,17 +45,25 @@ pub struct Watch {
     pub calm: Pace,
     /// Of the stations that no fault in force targets, while some fault is.
     pub bystanders: Pace,
+    /// Of the stations that no fault has touched yet. Only the machine can have slowed those.
+    pub unharmed: Pace,
     pub diameters: Vec<f64>,
     /// Whether each station was ever seen with a child.
     pub relayed: Vec<bool>,
     pub footprints: Vec<Footprint>,
     steps: Vec<u64>,
+    harmed: Vec<bool>,
     last_s: f64,
 }
 
 impl Watch {
     pub fn new(stations: usize) -> Watch {
-        Watch { relayed: vec![false; stations], steps: vec![0; stations], ..Watch::default() }
+        Watch {
+            relayed: vec![false; stations],
+            steps: vec![0; stations],
+            harmed: vec![false; stations],
+            ..Watch::default()
+        }
     }
 
     /// Counts the steps since the last call. The faults in force must not have changed meanwhile.
@@ -61,9 +74,14 @@ impl Watch {
         for (station, row) in cluster.rows().iter().enumerate() {
             let steps = row.steps.get();
             let before = std::mem::replace(&mut self.steps[station], steps);
+            let (taken, allowed) =
+                ((steps - before) as f64, speeds[station] * (at_s - self.last_s));
+            self.harmed[station] |= targeted[station];
             if !targeted[station] {
-                pace.taken += (steps - before) as f64;
-                pace.allowed += speeds[station] * (at_s - self.last_s);
+                pace.add(taken, allowed);
+            }
+            if !self.harmed[station] {
+                self.unharmed.add(taken, allowed);
             }
         }
         if (at_s / TREE_EVERY_S).floor() > (self.last_s / TREE_EVERY_S).floor() {

@@ -101,6 +101,7 @@ fn show(event: &Event, row: &Row) {
         Event::Parent { parent, .. } => row.set_parent(*parent),
         Event::Leading(leading) => row.leading.set(u64::from(*leading)),
         Event::Applied { seal, .. } => row.round.set(seal.round.0),
+        Event::Restored { round, .. } => row.round.set(round.0),
         _ => {}
     }
 }

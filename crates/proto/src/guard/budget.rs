@@ -79,6 +79,11 @@ impl Budgets {
         Purse { round, allowance_steps, sweeps: origins.map(saved).collect() }
     }
 
+    /// Has an origin's next purse opened afresh, as a new parent opens it.
+    pub fn forget(&mut self, origin: StationId) {
+        self.0.remove(&origin);
+    }
+
     /// Pays for a sum of this norm. Each origin gives up the same share of its savings.
     pub fn spend(&mut self, purse: Purse, norm_steps: f64) {
         let kept = (1.0 - norm_steps / purse.steps()).max(0.0);

@@ -80,7 +80,10 @@ impl Node {
         let purse =
             self.budgets.purse(&self.chain, (round, &terms), [self.me].into_iter(), opening);
         let sum = self.outbox.offer(round, &self.chain, purse.steps(), &mut self.effects)?;
-        self.budgets.spend(purse, sum.vector.norm());
+        // The parent takes no note of an offer that is all refusals, so neither do we.
+        if Budgets::payers(&sum.manifest).next().is_some() {
+            self.budgets.spend(purse, sum.vector.norm());
+        }
         Some(sum)
     }
 }

@@ -160,6 +160,9 @@ impl Node {
         self.asked.clear();
         self.strain.forget_parent();
         self.cadence.forget_misses();
+        if !self.chain.roster().is_trusted(self.me) {
+            self.budgets.forget(self.me);
+        }
         self.effects.event(Event::Parent { parent: to, reason });
         self.stirred = true;
     }

@@ -32,7 +32,10 @@ impl Node {
         message: CouncilMessage,
     ) -> Result<(), Rejection> {
         if !self.chain.roster().is_trusted(peer) {
-            return Err(Rejection::Forbidden("council business from a partly trusted station"));
+            // No offence: its books or ours may be from before a change in its trust.
+            let reason = Rejection::Forbidden("council business from a partly trusted station");
+            self.effects.reject(peer, reason);
+            return Ok(());
         }
         // If most members stop hearing a leader that they have caught out, they elect another.
         if message.claims_the_lead() && self.conduct.has_offended(self.now, peer) {

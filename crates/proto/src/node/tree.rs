@@ -109,7 +109,10 @@ impl Node {
                     let survey = report.survey;
                     Report { reach: 1, survey, needs_period, waiting, ..Report::default() }
                 } else {
-                    return Err(Rejection::Forbidden("a leaf that reports for others"));
+                    // No offence: it may have been a relay until a seal that it has not seen yet.
+                    self.effects
+                        .reject(peer, Rejection::Forbidden("a leaf that reports for others"));
+                    Report { reach: 1, ..Report::default() }
                 };
             }
             _ => self.children.release(peer, &mut self.effects),

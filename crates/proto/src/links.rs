@@ -35,6 +35,13 @@ pub(crate) struct Answer {
     pub prompt: bool,
 }
 
+impl Answer {
+    /// Whether the peer has fewer seals than we do, and no way to more.
+    pub fn is_stranded(&self) -> bool {
+        !self.pulse.rooted && self.lead < 0
+    }
+}
+
 #[derive(Clone, Copy, PartialEq)]
 enum State {
     Closed { retry_at: Micros },

@@ -139,6 +139,11 @@ impl Uplink {
             return Some(Move { to: None, reason });
         }
         let trouble = self.trouble(now, situation, links, effects);
+        // A parent with no leader above it may need our seals, and cannot attach below its own child.
+        let pulse = self.parent.and_then(|parent| links.answer(parent.station));
+        if trouble == Some(Trouble::Stalled) && pulse.is_some_and(Answer::is_stranded) {
+            return Some(Move { to: None, reason: "the parent was cut off, and behind us" });
+        }
         let starts_search = trouble.is_some() && self.searching_since.is_none();
         self.searching_since = trouble.map(|_| self.searching_since.unwrap_or(now));
 
@@ -274,7 +279,10 @@ impl Uplink {
         let trailing_lead = self.trailing_lead(now, situation, links);
 
         for (place, &(station, last_resort)) in candidates.iter().enumerate() {
-            let Some(Answer { pulse, at, lead, prompt }) = links.answer(station) else { continue };
+            let Some(answer) = links.answer(station).filter(|one| !one.is_stranded()) else {
+                continue;
+            };
+            let Answer { pulse, at, lead, prompt } = answer;
             let shun = self.shun_on(now, station);
             let faulty = shun.is_some_and(|shun| shun.fault.is_some());
             let fit =

@@ -133,6 +133,8 @@ impl World {
         if loss == Loss::Unsynced || !self.may_lose_disk(id) {
             return Ok(());
         }
+        // A disk from when its station was the only voter says that it may seal alone.
+        let loss = if self.genesis.council == [id] { Loss::Everything } else { loss };
         let (now, disk) = (self.now(), &mut self.hosts[id.index()].disk);
         let since = if let Loss::Recent(age) = loss {
             disk.roll_back(now - age)

@@ -43,4 +43,5 @@ second raises harrowgate's bound from about 4 s to about 29 s, for the whole run
 - **A test** of overlapping faults failed about one time in three, with 200 updates left waiting. It
   rolled back one member of a council of five, wiped the leader, and killed a fixed station for good.
   When that station was a third member, a committed round could have been on none of the disks left, and
-  the council was right to wait for an operator. The last kill now hits a station with no seat.
+  the council was right to wait for an operator. It is now two tests, each of which costs the council
+  two disks: the wipe and the rollback, or the wipe and the death.

@@ -37,11 +37,11 @@ What is missing makes it kinder: no loss, no slow start, and no back-off after a
 
 The first run of `deep.toml`, on a machine that was also compiling, collapsed. It had no leader for a
 minute or more at a time, and delivery took a median of 26 s. The load average was 800 while the
-stations used only 12 cores, so I blamed the disk. But a sample showed 960 threads *runnable* and none
+stations used only 12 cores, so I blamed the disk. But a sample from a second run showed 960 threads *runnable* and none
 waiting for it. Raising the lab's priority had changed nothing.
 
 Linux's autogroups share the processors out by session, and `nice` counts only inside one. A thousand
-stations in the lab's session had the weight of one compiler. In a second run they had not formed a tree
+stations in the lab's session had the weight of one compiler. In that second run they had not formed a tree
 after 120 s. Each station now starts its own session. The next run, on a machine about as busy, formed
 its tree in 4.3 s and kept 99% of its pace.
 

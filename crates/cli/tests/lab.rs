@@ -90,26 +90,41 @@ fn a_run_reports_every_key_and_its_history_bears_it_out() {
     assert!(lab.out().join("report.html").exists() && lab.out().join("data").is_dir());
 }
 
-#[test]
-fn overlapping_faults_of_every_kind_lose_nothing() {
+/// Ten stations, of which 1, 2, 4, 7 and 8 found the council, meet overlapping faults of every kind.
+/// The leader's disk is wiped, so the council can lose only one more without needing an operator.
+fn survives_overlapping_faults(rolled_back: &str, dead_for_good: usize) -> Lab {
     let faults = [
         fault(2.0, 0.0, "late-join", "[9]", ""),
         fault(1.0, 3.0, "pause", "'mid-tree'", ""),
         fault(1.5, 6.0, "slow-link", "'random:2'", "mbit = 0.5"),
         fault(3.0, 99.0, "partition", "[1, 2]", ""),
-        fault(4.0, 1.0, "rollback", "[2, 3]", "age_s = 2"),
+        fault(4.0, 1.0, "rollback", rolled_back, "age_s = 2"),
         fault(4.5, 1.0, "kill", "[3]", ""),
         fault(7.0, 99.0, "wipe", "'leader'", ""),
-        // The late-joiner has no seat. The rollback and the wipe may already have taken two of the
-        // council's five disks, and with a third gone only an operator can get the run going again.
-        "[[fault]]\nat_s = 8\nkind = 'kill'\ntarget = [9]".into(),
+        format!("[[fault]]\nat_s = 8\nkind = 'kill'\ntarget = [{dead_for_good}]"),
     ];
     let lab = Lab::new(10, 10, &faults.concat());
     let report = lab.run(&["--no-baseline"]);
+    assert_eq!(report["founding_council"], serde_json::json!([1, 2, 4, 7, 8]));
     assert_eq!((&report["stations"], &report["live_stations"]), (&10.into(), &9.into()));
-    assert!(!lab.out().join("models/station-0009.safetensors").exists());
+    assert!(!lab.out().join(format!("models/station-{dead_for_good:04}.safetensors")).exists());
     let starts = |event: &&Value| event["event"] == "start" && event["station"] == 3;
     assert!(lab.events().iter().filter(starts).count() >= 2);
+    lab
+}
+
+#[test]
+fn overlapping_faults_lose_nothing_when_a_member_returns_with_an_old_disk() {
+    survives_overlapping_faults("[2, 3]", 9);
+}
+
+#[test]
+fn overlapping_faults_lose_nothing_when_a_member_never_returns() {
+    let events = survives_overlapping_faults("[3, 5]", 4).events();
+    let seen_by_4 = events.iter().filter(|event| event["station"] == 4);
+    let amendments = seen_by_4.filter_map(|event| event["amendments"].as_array()).flatten();
+    let mut councils = amendments.filter_map(|amendment| amendment["Council"].as_array());
+    assert!(councils.all(|seats| seats.contains(&4.into())), "station 4 had lost its seat");
 }
 
 #[test]

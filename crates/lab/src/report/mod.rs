@@ -5,12 +5,12 @@ mod html;
 mod summary;
 mod timeline;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 
 use anyhow::{Context, Result};
 use rayon::prelude::*;
-use relaywood_proto::{Digest, Layout};
+use relaywood_proto::{Digest, Layout, StationId};
 use serde::Serialize;
 
 use crate::audit::{Audit, Evidence, Records};
@@ -34,6 +34,7 @@ pub struct Report {
     warnings: Vec<String>,
     stations: usize,
     live_stations: usize,
+    founding_council: BTreeSet<StationId>,
     diameter: u32,
     rounds: u64,
     parameters: usize,
@@ -119,6 +120,7 @@ impl Report {
             passed: audit.passed(),
             warnings: warnings(scenario, &seen, &records),
             stations: records.stations.iter().filter(|record| !record.progress.is_empty()).count(),
+            founding_council: genesis.council.iter().copied().collect(),
             live_stations: seen.live.iter().filter(|live| **live).count(),
             diameter: Spread::from_iter(seen.watch.diameters.iter().copied()).p50 as u32,
             rounds: records.seals().next_back().map_or(0, |seal| seal.round.0),

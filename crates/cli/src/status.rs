@@ -6,7 +6,7 @@ use std::path::Path;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use relaywood_proto::Condition;
 use relaywood_station::monitor::{ADDRESS_FILE, Overview, Row, USUAL_ADDRESS};
@@ -33,10 +33,15 @@ pub struct Status {
 
 impl Status {
     pub fn run(self) -> Result<ExitCode> {
-        let url = self.url()?;
+        let (url, incarnation) = self.locate()?;
         let overview = fetch(&url).with_context(|| {
             format!("no station answers at {url}; ask any other that is running")
         })?;
+        ensure!(
+            incarnation.is_none_or(|expected| expected == overview.incarnation),
+            "the station in {} is not running; another now answers at {url}",
+            self.station
+        );
         with_columns(|out| {
             if self.json {
                 return Ok(writeln!(out, "{}", serde_json::to_string(&overview)?)?);
@@ -48,15 +53,19 @@ impl Status {
         Ok(ExitCode::from(u8::from(overview.ailment.is_some())))
     }
 
-    fn url(&self) -> Result<String> {
+    /// The monitor's URL, and if a folder named it, the incarnation that should answer there.
+    fn locate(&self) -> Result<(String, Option<String>)> {
         let (given, file) = (&self.station, Path::new("state").join(ADDRESS_FILE));
-        if Path::new(given).is_dir() || !given.contains(':') {
-            let folder = station_folder(given.as_ref(), &file);
-            let folder = folder
-                .with_context(|| format!("no station with a monitor is running in {given}"))?;
-            return Ok(std::fs::read_to_string(folder.join(file))?);
+        if given.contains(':') && !Path::new(given).is_dir() {
+            let address = given.trim_start_matches("http://").trim_end_matches('/');
+            return Ok((format!("http://{address}"), None));
         }
-        Ok(format!("http://{}", given.trim_start_matches("http://").trim_end_matches('/')))
+        let folder = station_folder(given.as_ref(), &file);
+        let folder =
+            folder.with_context(|| format!("no station with a monitor is running in {given}"))?;
+        let text = std::fs::read_to_string(folder.join(file))?;
+        let (url, incarnation) = text.split_once('\n').unwrap_or_default();
+        Ok((url.to_owned(), Some(incarnation.trim().to_owned())))
     }
 }
 

@@ -259,3 +259,21 @@ fn a_run_closes_by_itself_and_says_what_is_wrong_on_the_way() {
     site.check_ending();
     assert!(site.ok("run nat").contains("The run has closed"));
 }
+
+#[test]
+fn status_never_takes_another_station_for_one_that_was_killed() {
+    let mut site = Site::found(&["ash", "beech"], &[], "1h");
+    let port = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    for name in ["ash", "beech"] {
+        fs::write(site.path(name).join("station.toml"), format!("monitor = '{port}'")).unwrap();
+        site.start(name);
+        site.wait_for("the monitor", || site.log(name).contains("live page"));
+        let said = site.command(&format!("status {name}")).output().unwrap().stdout;
+        assert!(String::from_utf8(said).unwrap().contains("1 silent"));
+        if name == "ash" {
+            site.kill(name);
+            site.fails("status ash", "no station answers");
+        }
+    }
+    site.fails("status ash", "is not running");
+}

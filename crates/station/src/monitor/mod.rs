@@ -13,12 +13,14 @@ mod server;
 mod survey;
 
 use std::net::TcpListener;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
+use std::time::Instant;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
-use relaywood_proto::{Event, Genesis, StationId};
+use relaywood_proto::{Event, Genesis, Incarnation, StationId};
 use tokio::sync::oneshot;
 
 pub(crate) use self::log::Logger;
@@ -31,7 +33,8 @@ use crate::{Config, Error, Result};
 
 /// Where a station's monitor listens unless it is told otherwise, or the port is taken.
 pub const USUAL_ADDRESS: &str = "127.0.0.1:7480";
-/// The file in the state folder that says where the monitor is, while the station runs.
+/// The file in the state folder that has the monitor's URL, and on a second line the incarnation
+/// that serves it. A station that is killed leaves it behind, and its port may go to another.
 pub const ADDRESS_FILE: &str = "monitor";
 
 /// Whether a station serves its monitor, and where.
@@ -53,6 +56,7 @@ struct Desk {
     shared: Arc<Shared>,
     meters: Meters,
     refusals: Mutex<RecentRefusals>,
+    latest_overview: Mutex<Option<(Instant, Bytes)>>,
 }
 
 impl Desk {
@@ -69,23 +73,22 @@ impl Desk {
 pub(crate) struct Monitor {
     pub url: String,
     running: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
-    address_file: std::path::PathBuf,
+    address_file: PathBuf,
 }
 
 impl Monitor {
     /// Starts the monitor if `config` asks for one, and has it see the station's events.
     pub fn start(config: &mut Config, me: StationId, shared: &Arc<Shared>) -> Result<Option<Self>> {
         let address_file = config.state.join(ADDRESS_FILE);
-        // One left by a process that was killed may name a port that is now another station's.
-        std::fs::remove_file(&address_file).ok();
         let Some(listener) = listen(&config.monitor)? else { return Ok(None) };
-        let url = publish(&listener, &address_file)?;
+        let url = publish(&listener, shared.node.lock().incarnation(), &address_file)?;
         let desk = Arc::new(Desk {
             me,
             genesis: config.genesis.clone(),
             shared: shared.clone(),
             meters: Meters::new(config.genesis.settings.layout.fragments),
             refusals: Mutex::default(),
+            latest_overview: Mutex::default(),
         });
         let (mut observer, ours) = (config.observer.take(), desk.clone());
         config.observer = Some(Box::new(move |event| {
@@ -131,10 +134,10 @@ fn listen(monitoring: &Monitoring) -> Result<Option<TcpListener>> {
 }
 
 /// Leaves the listener's URL where `relaywood status` looks for it.
-fn publish(listener: &TcpListener, file: &Path) -> Result<String> {
+fn publish(listener: &TcpListener, incarnation: Incarnation, file: &Path) -> Result<String> {
     let url = format!("http://{}", listener.local_addr().map_err(Error::Threads)?);
     // A full disk is just when the monitor is wanted, so it starts even without this file.
-    if let Err(error) = std::fs::write(file, &url) {
+    if let Err(error) = std::fs::write(file, format!("{url}\n{:08x}\n", incarnation.0)) {
         tracing::warn!(%error, "cannot write {}", file.display());
     }
     Ok(url)

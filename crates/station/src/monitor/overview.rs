@@ -10,6 +10,8 @@ pub struct Overview {
     pub run: String,
     /// The station that is answering.
     pub station: StationId,
+    /// Its incarnation, in hexadecimal.
+    pub incarnation: String,
     /// What is wrong with that station, if anything is.
     pub ailment: Option<String>,
     /// False for the first moments, until the other stations' notes have come.

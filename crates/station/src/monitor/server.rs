@@ -1,22 +1,30 @@
 //! The monitor's HTTP side.
 
+use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use axum::Router;
-use axum::http::{StatusCode, header};
-use axum::response::{IntoResponse, Response};
-use axum::routing::get;
 use bytes::Bytes;
-use parking_lot::Mutex;
-use tokio::sync::oneshot;
+use http_body_util::Full;
+use hyper::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE};
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper::{Method, Request, Response, StatusCode};
+use hyper_util::rt::TokioIo;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{Semaphore, oneshot};
+use tokio::time::{sleep, timeout};
 
 use super::Desk;
 use crate::Result;
 
 /// The overview is made at most this often, however many are looking.
 const FRESH_FOR: Duration = Duration::from_millis(400);
+/// Viewers share the process's file descriptors with the station, and must never use them up.
+const MAX_CONNECTIONS: usize = 64;
+const MAX_CONNECTION_TIME: Duration = Duration::from_secs(10);
+const TEXT: &str = "text/plain; charset=utf-8";
 
 /// The page: path, content type and text.
 const FILES: [(&str, &str, &str); 6] = [
@@ -36,55 +44,69 @@ pub(super) fn serve(
 ) -> io::Result<()> {
     listener.set_nonblocking(true)?;
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-        let server = axum::serve(tokio::net::TcpListener::from_std(listener)?, routes(desk));
-        tokio::select! {
-            ended = server.into_future() => ended,
-            _ = stopped => Ok(()),
-        }
+        tokio::spawn(admit(TcpListener::from_std(listener)?, desk));
+        stopped.await.ok();
+        Ok(())
     })
 }
 
-fn routes(desk: Arc<Desk>) -> Router {
-    let mut router = Router::new();
-    for (path, kind, text) in FILES {
-        router = router.route(path, get(move || async move { answer(kind, Ok(text)) }));
-    }
-    let cache = Mutex::new(None);
-    let route = |make: Arc<dyn Fn(&Desk) -> Response + Send + Sync>| {
-        let desk = desk.clone();
-        get(move || async move { make(&desk) })
-    };
-    let overview = move |desk: &Desk| answer("application/json", overview(desk, &mut cache.lock()));
-    let metrics = |desk: &Desk| answer(prometheus::TEXT_FORMAT, desk.metrics());
-    router
-        .route("/overview.json", route(Arc::new(overview)))
-        .route("/metrics", route(Arc::new(metrics)))
-        .route("/health", route(Arc::new(health)))
-}
-
-fn overview(desk: &Desk, cache: &mut Option<(Instant, Bytes)>) -> Result<Bytes> {
-    if let Some((_, json)) = cache.as_ref().filter(|(made, _)| made.elapsed() < FRESH_FOR) {
-        return Ok(json.clone());
-    }
-    let json = serde_json::to_vec(&desk.overview()?).expect("an overview always encodes");
-    Ok(cache.insert((Instant::now(), json.into())).1.clone())
-}
-
-fn health(desk: &Desk) -> Response {
-    match desk.ailment() {
-        Some(ailment) => (StatusCode::SERVICE_UNAVAILABLE, ailment + "\n").into_response(),
-        None => "ok\n".into_response(),
+async fn admit(listener: TcpListener, desk: Arc<Desk>) {
+    let places = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+    while let Ok(place) = places.clone().acquire_owned().await {
+        let Ok((stream, _)) = listener.accept().await else {
+            sleep(Duration::from_millis(100)).await;
+            continue;
+        };
+        let conversation = timeout(MAX_CONNECTION_TIME, converse(stream, desk.clone()));
+        tokio::spawn(async move { drop((conversation.await, place)) });
     }
 }
 
-fn answer(kind: &'static str, body: Result<impl IntoResponse>) -> Response {
-    let headers = [
-        (header::CONTENT_TYPE, kind),
-        (header::CACHE_CONTROL, "no-store"),
-        (header::CONTENT_SECURITY_POLICY, "default-src 'self'; img-src data:"),
-    ];
-    match body {
-        Ok(body) => (headers, body).into_response(),
-        Err(error) => (StatusCode::SERVICE_UNAVAILABLE, error.to_string()).into_response(),
+async fn converse(stream: TcpStream, desk: Arc<Desk>) -> hyper::Result<()> {
+    let service =
+        service_fn(|request| std::future::ready(Ok::<_, Infallible>(desk.answer(&request))));
+    http1::Builder::new().keep_alive(false).serve_connection(TokioIo::new(stream), service).await
+}
+
+impl Desk {
+    fn answer<Body>(&self, request: &Request<Body>) -> Response<Full<Bytes>> {
+        if !matches!(*request.method(), Method::GET | Method::HEAD) {
+            return respond(StatusCode::METHOD_NOT_ALLOWED, TEXT, "the monitor is read-only\n");
+        }
+        let made = match request.uri().path() {
+            "/overview.json" => self.overview_json().map(|json| ("application/json", json)),
+            "/metrics" => self.metrics().map(|text| (prometheus::TEXT_FORMAT, text.into())),
+            "/health" => match self.ailment() {
+                Some(why) => return respond(StatusCode::SERVICE_UNAVAILABLE, TEXT, why + "\n"),
+                None => Ok((TEXT, "ok\n".into())),
+            },
+            path => match FILES.into_iter().find(|file| file.0 == path) {
+                Some((_, kind, text)) => Ok((kind, text.into())),
+                None => return respond(StatusCode::NOT_FOUND, TEXT, "no such page\n"),
+            },
+        };
+        match made {
+            Ok((kind, body)) => respond(StatusCode::OK, kind, body),
+            Err(error) => respond(StatusCode::SERVICE_UNAVAILABLE, TEXT, error.to_string()),
+        }
     }
+
+    fn overview_json(&self) -> Result<Bytes> {
+        let mut latest = self.latest_overview.lock();
+        if let Some((_, json)) = latest.as_ref().filter(|(made, _)| made.elapsed() < FRESH_FOR) {
+            return Ok(json.clone());
+        }
+        let json = serde_json::to_vec(&self.overview()?).expect("an overview always encodes");
+        Ok(latest.insert((Instant::now(), json.into())).1.clone())
+    }
+}
+
+fn respond(status: StatusCode, kind: &str, body: impl Into<Bytes>) -> Response<Full<Bytes>> {
+    Response::builder()
+        .status(status)
+        .header(CONTENT_TYPE, kind)
+        .header(CACHE_CONTROL, "no-store")
+        .header(CONTENT_SECURITY_POLICY, "default-src 'self'; img-src data:")
+        .body(Full::new(body.into()))
+        .expect("the headers are constants")
 }

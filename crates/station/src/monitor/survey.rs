@@ -25,6 +25,7 @@ impl Desk {
             chain.roster().iter().map(|(id, _)| (id, node.sighting(id))).collect();
         let recent = node.bulletins().map(|(at, bulletin)| summary(now - at, bulletin)).collect();
         let curve = node.curve().points().to_vec();
+        let incarnation = format!("{:08x}", node.incarnation().0);
         drop(node);
 
         let stations: Vec<_> =
@@ -36,6 +37,7 @@ impl Desk {
         Ok(Overview {
             run: self.genesis.name.clone(),
             station: self.me,
+            incarnation,
             ailment: self.ailment(),
             complete,
             leader: status.rooted.then_some(head),

@@ -1,6 +1,6 @@
 //! A member's log, in memory and as records on disk.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use raft::eraftpb::{self, HardState, Snapshot};
@@ -12,6 +12,9 @@ use crate::{Round, StationId, encode};
 
 /// The log of a founding member starts here, so that it is ahead of an empty one.
 const FOUNDING: Position = Position { term: 1, index: 1 };
+
+/// No real term or index comes near this, and no sum of a few below it overflows.
+const MAX_POSITION: u64 = 1 << 56;
 
 #[derive(Serialize, Deserialize)]
 enum Record {
@@ -49,18 +52,31 @@ impl Log {
         let mut log = Log::default();
         for bytes in records {
             match postcard::from_bytes(bytes).ok()? {
-                Record::Base(base) => log.restore(base),
+                Record::Base(base) => {
+                    (base.position.index < MAX_POSITION).then(|| log.restore(base))?
+                }
                 Record::Vote { term, vote } => (log.hard.term, log.hard.vote) = (term, vote),
                 Record::Entry(entry) => {
                     let follows = log.base.position.index + 1..=log.last().index + 1;
                     follows.contains(&entry.position.index).then(|| log.push(entry))?;
                 }
                 Record::Commit(index) => {
-                    log.hard.commit = index.clamp(log.hard.commit, log.last().index)
+                    log.hard.commit = index.max(log.hard.commit).min(log.last().index)
                 }
             }
         }
-        Some(log)
+        log.is_sound().then_some(log)
+    }
+
+    /// Whether Raft would take it. The library panics on anything else.
+    fn is_sound(&self) -> bool {
+        let members: BTreeSet<_> = self.base.members().collect();
+        let terms = || self.entries.iter().map(|entry| entry.position.term);
+        members.len() == self.base.members().count()
+            && (members.is_empty() || !self.base.voters.is_empty())
+            && [self.base.position.term].into_iter().chain(terms()).is_sorted()
+            && self.hard.commit <= self.last().index
+            && self.hard.term.max(self.last().term).max(self.last().index) < MAX_POSITION
     }
 
     pub fn last(&self) -> Position {

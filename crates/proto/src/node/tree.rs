@@ -135,13 +135,17 @@ impl Node {
     }
 
     pub(super) fn on_pulse(&mut self, peer: StationId, pulse: Pulse) -> Result<(), Rejection> {
+        // It would look like news of every later edge, and end each as soon as it began.
+        if pulse.echo > Some(self.now) {
+            return Err(Rejection::Malformed("an answer to a ping that has not been sent"));
+        }
         if self.uplink.parent().is_some_and(|parent| parent.station == peer) {
             self.schedule = pulse.schedule.or(self.schedule);
             if self.replica.is_whole(&self.chain) {
                 self.strain.note_pulse(self.now, pulse.round, self.chain.round(), self.period());
             }
             if let (Some(asked_at), Some((horizon, age))) = (pulse.echo, pulse.horizon) {
-                self.fence.hear(horizon, asked_at.min(self.now) - age);
+                self.fence.hear(horizon, asked_at - age);
             }
         }
         self.links.handle_pulse(self.now, peer, pulse, self.chain.round());

@@ -209,7 +209,7 @@ impl Sealer {
             signer: desk.me,
             signature: Signature::default(),
         };
-        if fed || seal.terms.is_some() && self.is_coasting(now, desk) {
+        if fed || seal.terms.is_some() && self.is_coasting(now, desk.settings, desk.report) {
             let previous = self.tip.books().marks[id.index()].step;
             let updates =
                 manifest.iter().filter(|entry| entry.verdict == Verdict::Full).count() as u32;
@@ -231,9 +231,9 @@ impl Sealer {
     }
 
     /// Momentum runs on through empty rounds, but not once the stations have stopped.
-    fn is_coasting(&self, now: Micros, desk: &Desk) -> bool {
-        let usual_gap = micros(desk.report.survey.step_s(0.5).min(3600.0)) + self.sweep();
-        !self.is_overtime(now, desk.settings) && now - self.fed_at < 2 * SECOND + 2 * usual_gap
+    pub fn is_coasting(&self, now: Micros, settings: &Settings, report: &Report) -> bool {
+        let usual_gap = micros(report.survey.step_s(0.5).min(3600.0)) + self.sweep();
+        !self.is_overtime(now, settings) && now - self.fed_at < 2 * SECOND + 2 * usual_gap
     }
 
     fn sweep(&self) -> Micros {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use super::scrutiny::{Offer, Scrutiny};
 use crate::{Link, Micros, SECOND, StationId};
 
 /// This many offences, each soon after the last, make an accusation.
@@ -34,6 +35,7 @@ struct Neighbour {
     forgiven_at: Micros,
     /// When its requests so far will have been paid for.
     paid_at: Option<Micros>,
+    scrutiny: Scrutiny,
 }
 
 pub(crate) struct Conduct {
@@ -54,6 +56,21 @@ impl Conduct {
         let earlier = if now < neighbour.forgiven_at { neighbour.offences } else { 0 };
         neighbour.offences = earlier.saturating_add(matches!(link, Link::In(_)).into());
         neighbour.forgiven_at = now + MEMORY + MEMORY_SWEEPS * self.fragments * period;
+    }
+
+    /// Studies a child's own update, and says whether that is grounds enough for an accusation.
+    pub fn convicts(
+        &mut self,
+        now: Micros,
+        child: StationId,
+        offer: &Offer,
+        period: Micros,
+    ) -> bool {
+        let convicted = self.neighbours.entry(child).or_default().scrutiny.convicts(offer);
+        if convicted {
+            (0..STRIKES).for_each(|_| self.note_offence(now, Link::In(child), period));
+        }
+        convicted
     }
 
     pub fn has_offended(&self, now: Micros, peer: StationId) -> bool {

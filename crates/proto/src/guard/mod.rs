@@ -7,7 +7,9 @@
 mod budget;
 mod conduct;
 mod quarantine;
+mod scrutiny;
 
 pub(crate) use budget::{Budgets, Opening};
 pub(crate) use conduct::{Conduct, Request};
 pub(crate) use quarantine::Quarantines;
+pub(crate) use scrutiny::Offer;

@@ -7,9 +7,9 @@ use std::collections::BTreeMap;
 
 use crate::{Amendment, Chain, Micros, SECOND, StationId};
 
-/// A first quarantine lasts at least this long. Each later one is four times the last.
-const FIRST_TERM: Micros = 10 * SECOND;
-const MAX_REPEATS: u32 = 5;
+/// A first quarantine lasts at least this long. Each later one is sixteen times the last.
+const FIRST_TERM: Micros = 30 * SECOND;
+const MAX_REPEATS: u32 = 2;
 /// It also lasts until no accusation has come for this long, as reports pause during a repair.
 const QUIET: Micros = 2 * SECOND;
 
@@ -25,20 +25,20 @@ struct History {
 pub(crate) struct Quarantines(BTreeMap<StationId, History>);
 
 impl Quarantines {
-    /// Once training is over (`overtime`), terms are cut short, so that every log can drain.
+    /// Once training has `stopped`, terms are cut short, so that every log can drain.
     pub fn review(
         &mut self,
         now: Micros,
         tip: &Chain,
         accused: &[StationId],
-        overtime: bool,
+        stopped: bool,
     ) -> Vec<Amendment> {
         let mut amendments = Vec::new();
         for &station in accused.iter().filter(|id| tip.roster().get(**id).is_some()) {
             let history = self.0.entry(station).or_default();
             history.accused_at = now;
             if !tip.is_quarantined(station) {
-                history.earliest_release = now + (FIRST_TERM << (2 * history.times));
+                history.earliest_release = now + (FIRST_TERM << (4 * history.times));
                 history.times = MAX_REPEATS.min(history.times + 1);
                 amendments.push(Amendment::Quarantine(station));
             }
@@ -46,7 +46,7 @@ impl Quarantines {
         for &station in &tip.books().quarantined {
             let inherited = History { times: 1, earliest_release: now, accused_at: now };
             let history = self.0.entry(station).or_insert(inherited);
-            if now - history.accused_at > QUIET && (overtime || now >= history.earliest_release) {
+            if now - history.accused_at > QUIET && (stopped || now >= history.earliest_release) {
                 amendments.push(Amendment::Release(station));
             }
         }

@@ -1,7 +1,7 @@
 //! Holding neighbours to the rules.
 
 use super::Node;
-use crate::guard::{Budgets, Opening, Request};
+use crate::guard::{Budgets, Offer, Opening, Request};
 use crate::outbox::MAX_OFFERED;
 use crate::relay::{Source, Sum};
 use crate::{Link, Message, Parcel, Rejection, Round, StationId, Terms};
@@ -61,11 +61,38 @@ impl Node {
         let purse = self.budgets.purse(&self.chain, round, Budgets::payers(&sum.manifest), opening);
         let norm = sum.vector.norm();
         let affordable = norm <= purse.steps() * (1.0 + 1e-6);
-        let held = affordable && self.hold(child, round.0, Source::Child(child), sum);
+        let held = affordable && self.hold(child, round.0, Source::Child(child), sum.clone());
         if held {
             self.budgets.spend(purse, norm);
+            self.scrutinise(child, round, &sum, norm);
         }
         held
+    }
+
+    /// Only a fresh update of the child's own says how its gradient follows the model.
+    fn scrutinise(
+        &mut self,
+        child: StationId,
+        (round, terms): (Round, &Terms),
+        sum: &Sum,
+        norm_steps: f64,
+    ) {
+        let is_own = matches!(*sum.manifest, [entry] if entry.id.origin == child);
+        let (layout, period) = (self.chain.layout(), self.period());
+        let fragment = layout.fragment_of(round);
+        let Some(sealed) = self.replica.get(fragment).filter(|_| is_own) else { return };
+        let offer = Offer {
+            fragment: fragment.0,
+            sweep: layout.age(Round(0), round).into(),
+            values: &sum.vector.0,
+            weights: sealed.params.weights(),
+            clips: (norm_steps / terms.clip_steps(sum.vector.0.len())) as f32,
+            own_clips: self.sample.norm / terms.scale.clip,
+        };
+        if self.conduct.convicts(self.now, child, &offer, period) {
+            self.effects
+                .reject(child, Rejection::Forbidden("heavy updates that keep pushing uphill"));
+        }
     }
 
     /// Makes our own offer. It keeps within the budget that our parent keeps for us, so that a long

@@ -254,8 +254,8 @@ impl Node {
                     .is_some_and(|account| tip.round().since(account.last_round) < recent_rounds)
         };
         let mut amendments = steward.review(self.now, (tip, &self.plan), report, is_alive);
-        let overtime = sealer.is_overtime(self.now, &self.genesis.settings);
-        amendments.extend(quarantines.review(self.now, tip, &report.accused, overtime));
+        let stopped = !sealer.is_coasting(self.now, &self.genesis.settings, report);
+        amendments.extend(quarantines.review(self.now, tip, &report.accused, stopped));
         // Seats change one at a time, each in the books before the next is thought of.
         if tip.books().council == self.chain.books().council
             && tip.books().mandate == self.chain.books().mandate

@@ -1,0 +1,128 @@
+"""A finished run, put together from every machine's evidence."""
+
+from __future__ import annotations
+
+import gzip
+import json
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from functools import cached_property
+from pathlib import Path
+from typing import NamedTuple
+
+from .plan import Fault, Plan
+
+
+class Update(NamedTuple):
+    """An update, in its origin's words."""
+
+    station: int
+    #: When it was accepted. None if the power went before its origin could say.
+    at_s: float | None
+    base: int
+    grid: float
+    checksum: int
+
+
+class Verdict(NamedTuple):
+    """What a seal did with an update."""
+
+    round: int
+    kind: str
+    age: int | None
+
+
+@dataclass
+class Finding:
+    """The outcome of one check."""
+
+    figures: dict = field(default_factory=dict)
+    breaches: list[str] = field(default_factory=list)
+
+    def require(self, holds: bool, breach: str) -> None:
+        if not holds:
+            self.breaches.append(breach)
+
+
+@dataclass
+class Run:
+    """The evidence, with skewed clocks put right. `gather.py` shows what a story holds."""
+
+    plan: Plan
+    faults: list[Fault]
+    baseline: dict
+    #: One story for each station, in order.
+    stories: list[dict] = field(default_factory=list)
+    #: Every different `applied` line. A story's `books` refer to them by place.
+    lines: list[dict] = field(default_factory=list)
+    #: For each machine, the refusals and the accounts that `relaywood ledger` showed there.
+    listed: list[dict] = field(default_factory=list)
+    ledgers: list[list[dict]] = field(default_factory=list)
+
+    @staticmethod
+    def load(plan: Plan, faults: list[Fault], baseline: dict, files: list[Path]) -> Run:
+        run, places = Run(plan, faults, baseline), {}
+        for file in files:
+            parts = json.loads(gzip.decompress(file.read_bytes()))
+            place = {name: places.setdefault(t, len(places)) for name, t in parts["seals"].items()}
+            for story in parts["stations"]:
+                for line in story.get("books", []):
+                    line[2] = place[line[2]] if line[1] == "applied" else line[2]
+                run.stories.append(defaultdict(list, story))
+            run.listed.append(parts["listed"])
+            run.ledgers.append(parts["ledger"])
+        run.lines = [json.loads(text) for text in places]
+        run.stories.sort(key=lambda story: story["number"])
+        if [story["number"] for story in run.stories] != list(range(len(plan.stations))):
+            raise ValueError("the evidence must cover every station once")
+        for fault in faults:
+            run._unskew(fault)
+        return run
+
+    def _unskew(self, fault: Fault) -> None:
+        for story in self.stories if fault.skew_s else []:
+            if self.machine_of(story["number"]) not in fault.machines:
+                continue
+            notes = [note for life in story["lives"] for note in life["notes"]]
+            timed = [(story[key], 0) for key in ("books", "leading", "parent")]
+            for lines, at in [*timed, (notes, 0), (story["accepted"], 1)]:
+                for line in lines:
+                    if abs(line[at] - fault.skew_s - fault.begin_s) < abs(fault.skew_s) / 2:
+                        line[at] -= fault.skew_s
+
+    def machine_of(self, station: int) -> int:
+        return self.plan.stations[station].machine
+
+    def faults_on(self, station: int, kinds: set[str]) -> list[Fault]:
+        machine = self.machine_of(station)
+        return [f for f in self.faults if f.kind in kinds and machine in f.machines]
+
+    @cached_property
+    def updates(self) -> dict[str, Update]:
+        updates = {}
+        for story in self.stories:
+            for name, _, *rest, _ in story["recovered"]:
+                updates[name] = Update(story["number"], None, *rest)
+            for name, *rest, _ in story["accepted"]:
+                updates[name] = Update(story["number"], *rest)
+        return updates
+
+    @cached_property
+    def seals(self) -> dict[int, dict]:
+        return {line["round"]: line for line in sorted(self.lines, key=lambda s: s["round"])}
+
+    @cached_property
+    def verdicts(self) -> dict[str, Verdict]:
+        return dict(pair for seal in self.seals.values() for pair in manifest(seal))
+
+    def diary(self, story: dict, kind: str) -> Iterator[list]:
+        """What a Python trainer noted of one kind, over all its lives."""
+        return (e[2:] for life in story["lives"] for e in life["diary"] if e[1] == kind)
+
+
+def manifest(seal: dict) -> Iterator[tuple[str, Verdict]]:
+    full = Verdict(seal["round"], "full", None)
+    yield from ((name, full) for name in seal["full"])
+    for kind in ("down_weighted", "refused"):
+        yield from ((e["id"], Verdict(seal["round"], kind, e["age"])) for e in seal[kind])

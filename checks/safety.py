@@ -1,0 +1,263 @@
+"""The checks that do not depend on how fast the machines are."""
+
+from __future__ import annotations
+
+from collections import Counter, defaultdict
+
+from .run import Finding, Run, Update, manifest
+
+RECEIPTS = {"applied": "full", "down-weighted": "down_weighted", "refused": "refused"}
+#: Lines written this shortly before a power cut may not have been mirrored.
+UNWITNESSED_S = 1.0
+
+
+def exactly_once(run: Run) -> Finding:
+    """Every accepted update has one verdict, and nothing else has any."""
+    found = Finding()
+    counts = Counter(name for seal in run.seals.values() for name, _ in manifest(seal))
+    doubled = [name for name, count in counts.items() if count > 1]
+    unsealed = run.updates.keys() - counts.keys()
+    lost = [name for name in unsealed if not _went_with_disk(run, run.updates[name])]
+    found.breaches += [f"{name} has {counts[name]} verdicts" for name in doubled]
+    found.breaches += [f"{name} was accepted, and lost: {run.updates[name]}" for name in lost]
+    found.breaches += [f"{name} was never accepted" for name in counts.keys() - run.updates.keys()]
+    found.require(bool(counts), "nothing was sealed")
+    for story in run.stories:
+        names = [update[0] for update in story["accepted"]]
+        found.require(len(set(names)) == len(names), f"station {story['number']} reused an id")
+    found.figures = {
+        "accepted": len(run.updates),
+        **Counter(verdict.kind for verdict in run.verdicts.values()),
+        "lost": len(lost),
+        "duplicated": len(doubled),
+        "went_with_a_destroyed_disk": len(unsealed) - len(lost),
+    }
+    return found
+
+
+def _went_with_disk(run: Run, update: Update) -> bool:
+    """Only an update that was too new to have been due may go with its machine."""
+    window_s = run.plan.delivery_s + run.plan.repair_s
+    faults = run.faults_on(update.station, {"replace"}) if update.at_s else []
+    return any(-UNWITNESSED_S < f.begin_s - update.at_s < window_s for f in faults)
+
+
+def same_everywhere(run: Run) -> Finding:
+    """All stations carry out the same seals, in order, each on the state of the one before."""
+    found, last, jumps = Finding(), max(run.seals, default=0), 0
+    for number, count in Counter(line["round"] for line in run.lines).items():
+        found.require(count == 1, f"round {number} is told in {count} ways")
+    found.require(list(run.seals) == list(range(1, last + 1)), "nobody recorded some rounds")
+    for story in run.stories:
+        who, head = f"station {story['number']}", 0
+        for _, event, value in story["books"]:
+            if event == "applied":
+                before, head = head, run.lines[value]["round"]
+                found.require(head == before + 1, f"{who} applied round {head} after {before}")
+            else:
+                jumps += event == "restored"
+                head = value or 0
+        found.require(head >= _closing_round(run), f"{who} ended at round {head} of {last}")
+    found.figures = {"rounds": last, "restores": jumps}
+    return found
+
+
+def _closing_round(run: Run) -> int:
+    closing = (n for n, seal in reversed(run.seals.items()) if "Close" in seal["amendments"])
+    return next(closing, max(run.seals, default=0))
+
+
+def receipts(run: Run) -> Finding:
+    """What each client was told is what the seals say, and it was told of everything."""
+    found, told = Finding(), Counter()
+    for story in run.stories:
+        news = list(run.diary(story, "receipt"))
+        for name, state, _, _ in news:
+            told[state] += 1
+            found.require(name in run.updates, f"a trainer was told of {name}, unlike its record")
+        for name, number, kind, age in story["settled"] + _as_settled(news):
+            truth = run.verdicts.get(name)
+            agrees = truth and (kind is None or truth == (number, kind, age))
+            found.require(agrees, f"the origin of {name} was told {number, kind, age}, not {truth}")
+        for index, life in enumerate(story["lives"]):
+            claimed = max((note[3] for note in life["notes"] if note[1] == "metrics"), default=0)
+            named = {u[0] for u in story["accepted"] if u[-1] == index}
+            named |= {u[0] for u in story["recovered"] if u[-1] in (index + 1, None)}
+            found.require(claimed <= len(named), f"station {story['number']} counted {claimed}")
+        if run.plan.stations[story["number"]].client != "builtin" and story["lives"]:
+            heard = [(e[2], e[3] == "accepted") for e in story["lives"][-1]["diary"] if len(e) > 4]
+            due = {u[0] for u in story["accepted"] if u[-1] == len(story["lives"]) - 1}
+            counts = Counter(heard)
+            for name in due:
+                is_told = counts[name, True] == counts[name, False] == 1
+                found.require(is_told, f"a trainer did not get one of each receipt for {name}")
+    found.figures = {"python_receipts": dict(told)}
+    return found
+
+
+def _as_settled(news: list[list]) -> list[list]:
+    return [[n, r, RECEIPTS.get(state), age] for n, state, r, age in news if state != "accepted"]
+
+
+def sums(run: Run) -> Finding:
+    """A seal divides by n a sum whose checksum is that of what its origins say they accepted."""
+    found, offers, unwitnessed = Finding(), defaultdict(dict), 0
+    for story in run.stories:
+        for number, full, stale, checksum in story["offered"]:
+            offers[number][frozenset(full + stale)] = checksum, not stale
+    for number, seal in run.seals.items():
+        found.require(seal["stations"] == len(run.stories), f"round {number} has another n")
+        by_origin, total = defaultdict(set), 0
+        for name, _ in manifest(seal):
+            by_origin[name.partition("/")[0]].add(name)
+        for names in by_origin.values():
+            updates = [run.updates[name] for name in names if name in run.updates]
+            if (offer := offers[number].get(frozenset(names))) is None:
+                is_excused = updates and _just_before_power_cut(run, updates[0])
+                found.require(is_excused, f"round {number} has {names}, which nobody offered so")
+                unwitnessed += 1
+                break
+            total += offer[0]
+            if offer[1] and all(u.grid == seal["terms"]["scale"]["grid"] for u in updates):
+                accepted = sum(update.checksum for update in updates) % 2**32
+                found.require(accepted == offer[0], f"{names} changed after acceptance")
+        else:
+            found.require(total % 2**32 == seal["checksum"], f"round {number} has a wrong sum")
+    found.figures = {"rounds_checked": len(run.seals) - unwitnessed, "unwitnessed": unwitnessed}
+    return found
+
+
+def _just_before_power_cut(run: Run, update: Update) -> bool:
+    cuts = run.faults_on(update.station, {"power"})
+    return any(update.at_s is None or abs(f.begin_s - update.at_s) < 3 for f in cuts)
+
+
+def staleness(run: Run) -> Finding:
+    """Every verdict follows from the base recorded at acceptance and the operator's limits."""
+    found, plan = Finding(), run.plan
+    fragments = 1 + max((seal["fragment"] for seal in run.seals.values()), default=0)
+    oldest = Counter()
+    for name, verdict in run.verdicts.items():
+        if update := run.updates.get(name):
+            age = (verdict.round - update.base) // fragments
+            due = "down_weighted" if age <= plan.refuse_after else "refused", age
+            due = ("full", None) if age <= plan.staleness_bound else due
+            if verdict[1:] != due or age < 0:
+                found.breaches.append(f"{name} was {age} sweeps old, and got {verdict}")
+            oldest[verdict.kind] = max(oldest[verdict.kind], age)
+    found.figures = {"oldest_in_sweeps": dict(oldest)}
+    return found
+
+
+def refusals_visible(run: Run) -> Finding:
+    """`relaywood ledger --verdict refused` shows each refusal, with its reason, at its origin and
+    at every station whose record has the round."""
+    found = Finding()
+    refused = {name: v for name, v in run.verdicts.items() if v.kind == "refused"}
+    for listed in run.listed:
+        for name, line in listed.items():
+            is_right = refused.get(name) == (line["round"], line["verdict"], line["age"])
+            found.require(is_right and line["reason"], f"the ledger misreports {line}")
+    at_origins = {name for story in run.stories for name in story["own_refusals_listed"]}
+    for name in refused.keys() - at_origins:
+        is_gone = name in run.updates and run.faults_on(run.updates[name].station, {"replace"})
+        is_shown = is_gone and any(name in listed for listed in run.listed)
+        found.require(is_shown, f"the refusal of {name} is not shown at its origin")
+    for story in run.stories:
+        due = sum(len(run.seals[n]["refused"]) for n in run.seals.keys() & story["kept_rounds"])
+        shown = story["refusals_listed"]
+        found.require(shown == due, f"station {story['number']} shows {shown} of {due} refusals")
+    found.figures = {"refused": len(refused), "shown_at_origin": len(at_origins)}
+    return found
+
+
+def books_kept(run: Run) -> Finding:
+    """The ledger's accounts match the seals, and no station's own record omits an update."""
+    found, kinds, sealed = Finding(), defaultdict(Counter), defaultdict(set)
+    for name, verdict in run.verdicts.items():
+        origin, incarnation, sequence = name.split("/")
+        kinds[int(origin)][verdict.kind] += 1
+        sealed[int(origin)].add((incarnation, int(sequence)))
+    for machine, ledger in enumerate(run.ledgers):
+        found.require(len(ledger) == len(run.stories), f"machine {machine} lacks some accounts")
+    for account in (account for ledger in run.ledgers for account in ledger):
+        is_right = Counter(account["updates"]) == kinds[account["station"]]
+        found.require(is_right, f"the ledger miscounts {account['name']}")
+    for account in run.ledgers[0]:
+        shown = set()
+        for life in account["incarnations"]:
+            gaps = {k for first, last in life["gaps"] for k in range(first, last + 1)}
+            shown |= {(life["incarnation"], k) for k in {*range(life["last_sequence"] + 1)} - gaps}
+        found.require(shown == sealed[account["station"]], f"{account['name']} has other gaps")
+    for story in run.stories:
+        wiped_s = max((f.end_s for f in run.faults_on(story["number"], {"replace"})), default=0)
+        for name in story["unrecorded"]:
+            is_wiped = wiped_s and (run.updates[name].at_s or 0) < wiped_s
+            found.require(is_wiped, f"{name} is missing from its origin's own record")
+    return found
+
+
+def norm_bound(run: Run) -> Finding:
+    """No round moves a model beyond the bound: by a station's measure, or between two reads by a
+    trainer. Reads with k rounds between them may differ by k bounds, or by one if k is 0."""
+    found, bound = Finding(), run.plan.norm_bound * (1 + 1e-5)
+    steps = [moved for story in run.stories for moved in story["stepped"]]
+    reads = [(s["number"], *read) for s in run.stories for read in run.diary(s, "read")]
+    found.breaches += [f"a step moved {m}" for m in steps if m is None or not m <= bound]
+    for station, rounds, moved in reads:
+        is_within = moved <= bound * max(1, abs(rounds))
+        found.require(is_within, f"station {station}'s trainer saw {moved} in {rounds} rounds")
+    found.figures = {
+        "bound": run.plan.norm_bound,
+        "largest_step": max(filter(None, steps), default=0),
+        "reads": len(reads),
+        "largest_read_within_a_round": max((m for _, k, m in reads if k <= 1), default=0),
+        "wild_gradients": sum(1 for story in run.stories for _ in run.diary(story, "wild")),
+    }
+    return found
+
+
+def identical_models(run: Run) -> Finding:
+    """The run closes by itself, and every client ends with the same bits."""
+    found, models = Finding(), Counter()
+    for story in run.stories:
+        model = story["model"] or next(run.diary(story, "final"), [None])[0]
+        found.require(model is not None, f"station {story['number']} has no final model")
+        models[model] += 1
+    found.require(len(models) == 1, f"the models differ: {list(models.values())}")
+    found.figures = {"stations": models.total(), "different_models": len(models)}
+    return found
+
+
+def no_crashes(run: Run) -> Finding:
+    """Only faults end a process before the close, no command fails, and nobody honest is accused."""
+    found = Finding()
+    for story in run.stories:
+        who = f"station {story['number']}"
+        for life in story["lives"]:
+            exits = [note[2] for note in life["notes"] if note[1] == "exit"]
+            is_right = exits == [0] if life is story["lives"][-1] else exits in ([], [-9])
+            found.require(is_right, f"{who} exited with {exits}: {life['log'][-200:]}")
+        found.breaches += [f"{who}: {error}" for error in story["errors"]]
+    for number, seal in run.seals.items():
+        found.require("Quarantine" not in str(seal["amendments"]), f"round {number} quarantines")
+    found.figures = {
+        "starts": sum(len(story["lives"]) for story in run.stories),
+        "rejections": Counter(f["reason"] for s in run.stories for _, f in s["rejected"]),
+        "stations_with_disk_trouble": sum(bool(story["trouble"]) for story in run.stories),
+    }
+    return found
+
+
+CHECKS = [
+    exactly_once,
+    same_everywhere,
+    receipts,
+    sums,
+    staleness,
+    refusals_visible,
+    books_kept,
+    norm_bound,
+    identical_models,
+    no_crashes,
+]

@@ -1,0 +1,167 @@
+"""The checks that need machines with time to spare: delivery, repair, pace and accuracy."""
+
+from __future__ import annotations
+
+import numpy as np
+
+from .plan import AWAY, STOPPED, Fault
+from .run import Finding, Run
+
+LEAST_PACE = 0.95
+
+
+def _arrivals(run: Run) -> np.ndarray:
+    """For each station and round, when the station first had that round or a later one."""
+    times = np.full((len(run.stories), max(run.seals) + 1), np.inf)
+    for row, story in zip(times, run.stories, strict=True):
+        for at_s, event, value in story["books"]:
+            number = run.lines[value]["round"] if event == "applied" else value
+            if number is not None and number < len(row):
+                row[number] = min(row[number], at_s)
+    return np.minimum.accumulate(times[:, ::-1], axis=1)[:, ::-1]
+
+
+def _recovered_s(run: Run, fault: Fault) -> float:
+    """After a spell away, the docs allow as long again for catching up, and one repair."""
+    return fault.end_s + fault.length_s + run.plan.repair_s
+
+
+def _spread(seconds: np.ndarray) -> dict:
+    if not len(seconds):
+        return {"count": 0}
+    ranks = np.percentile(seconds, [50, 99, 100], method="inverted_cdf")
+    return {"count": len(seconds)} | dict(zip(["p50", "p99", "max"], ranks.round(3), strict=True))
+
+
+def delivery(run: Run) -> Finding:
+    """Every verdict reaches every station in time. Being away postpones that, and no more.
+
+    The figures leave out origins and stations that were away or catching up.
+    """
+    found, plan, arrivals = Finding(), run.plan, _arrivals(run)
+    names = [name for name, u in run.updates.items() if u.at_s and name in run.verdicts]
+    accepted = np.array([run.updates[name].at_s for name in names])
+    origins = np.array([run.machine_of(run.updates[name].station) for name in names])
+    rounds = np.array([run.verdicts[name].round for name in names])
+    edges = np.sort([at_s for f in run.faults for at_s in (f.begin_s, f.end_s)])
+    away = sorted((f for f in run.faults if f.kind in AWAY), key=lambda f: f.begin_s)
+    # Stations start in any order, and one that has not started yet is not live.
+    all_up_s = max(story["books"][0][0] for story in run.stories if story["books"])
+    took, overdue, last = (np.full(len(names), -np.inf) for _ in range(3))
+    for machine in range(plan.machines):
+        arrived = arrivals[[station.number for station in plan.on(machine)]].max(axis=0)[rounds]
+        start = np.maximum(accepted, all_up_s)
+        for fault in away:
+            is_struck = np.isin(origins, fault.machines) | (machine in fault.machines)
+            is_struck &= arrived > fault.begin_s
+            is_struck &= fault.begin_s < start + _limit_s(run, edges, start, fault.begin_s)
+            start[is_struck] = np.maximum(start[is_struck], _recovered_s(run, fault))
+        overdue = np.maximum(overdue, arrived - start - _limit_s(run, edges, start, arrived))
+        took = np.maximum(took, np.where(start == accepted, arrived - accepted, -np.inf))
+        last = np.maximum(last, arrived)
+    late = np.flatnonzero(overdue > 0)
+    for at in late[np.argsort(-overdue[late])]:
+        when = accepted[at] - accepted.min()
+        found.breaches.append(f"{names[at]}, of t={when:.1f} s, was {overdue[at]:.1f} s overdue")
+
+    counted, in_faults, by_fault = np.isfinite(took), np.zeros(len(names), bool), {}
+    for fault in run.faults:
+        near = counted & (accepted > fault.begin_s - 1) & (accepted < fault.begin_s + 3)
+        in_faults |= near
+        during = (accepted > fault.begin_s - 1) & (accepted < fault.end_s)
+        by_fault[fault.name] = {
+            "others_s": _spread(took[counted & during]),
+            "all_merged_after_end_s": round(last[during].max(initial=fault.end_s) - fault.end_s, 1),
+        }
+    found.figures = {
+        "all_s": _spread(took[counted]),
+        "as_faults_begin_s": _spread(took[in_faults]),
+        "by_fault": by_fault,
+    }
+    return found
+
+
+def _limit_s(run: Run, edges: np.ndarray, start: np.ndarray, end) -> np.ndarray:
+    plan = run.plan
+    repairs = np.searchsorted(edges, end) - np.searchsorted(edges, start - plan.repair_s)
+    return plan.delivery_s + plan.repair_s * np.maximum(repairs, 0)
+
+
+def repair(run: Run) -> Finding:
+    """While a fault lasts, no station that it spared goes long without a seal."""
+    found, arrivals = Finding(), _arrivals(run)
+    for fault in run.faults:
+        silences = []
+        for station in _spared(run, fault, AWAY):
+            times = arrivals[station]
+            is_during = (times[1:] > fault.begin_s) & (times[:-1] < fault.end_s)
+            silences.append((times[1:][is_during] - times[:-1][is_during]).max(initial=0))
+        worst_s = max(silences, default=0)
+        found.require(worst_s <= run.plan.repair_s, f"{fault.name}: no seal for {worst_s:.1f} s")
+        found.figures[fault.name] = {"silence_s": _spread(np.array(silences))} | _hit(run, fault)
+    return found
+
+
+def _spared(run: Run, during: Fault, kinds: set[str]) -> list[int]:
+    """The stations that no fault of these kinds held, or left to catch up, while `during` did."""
+    overlapping = [
+        f
+        for f in run.faults
+        if f.kind in kinds and f.begin_s < during.end_s and _recovered_s(run, f) > during.begin_s
+    ]
+    struck = {machine for fault in overlapping for machine in fault.machines}
+    return [station.number for station in run.plan.stations if station.machine not in struck]
+
+
+def _metrics(story: dict, begin_s: float, end_s: float) -> list[list[list]]:
+    """A station's samples between two times, life by life."""
+    lives = (
+        [note for note in life["notes"] if note[1] == "metrics" and begin_s <= note[0] <= end_s]
+        for life in story["lives"]
+    )
+    return [samples for samples in lives if samples]
+
+
+def _hit(run: Run, fault: Fault) -> dict:
+    """The offices that a fault's targets held as it began."""
+    stories = (s for s in run.stories if run.machine_of(s["number"]) in fault.machines)
+    seen = [_metrics(story, fault.begin_s - 3, fault.begin_s) for story in stories]
+    last = [lives[-1][-1] for lives in seen if lives]
+    return {
+        "stations": len(seen),
+        "leader": any(sample[4] for sample in last),
+        "voters": sum(sample[5] for sample in last),
+    }
+
+
+def pace(run: Run) -> Finding:
+    """Bystanders keep their pace in every fault, and so do its targets if they still run."""
+    found = Finding()
+    for fault in run.faults:
+        shares, running = {}, _spared(run, fault, STOPPED)
+        for group, is_target in (("bystanders", False), ("targets", True)):
+            members = [s for s in running if (run.machine_of(s) in fault.machines) == is_target]
+            steps = due = 0
+            for station in members:
+                for samples in _metrics(run.stories[station], fault.begin_s, fault.end_s):
+                    steps += samples[-1][2] - samples[0][2]
+                    due += (samples[-1][0] - samples[0][0]) * run.plan.stations[station].steps_per_s
+            if members:
+                shares[group] = share = round(steps / due if due else 0, 3)
+                found.require(
+                    share >= LEAST_PACE, f"{fault.name}: {group} kept {share} of the pace"
+                )
+        found.figures[fault.name] = shares
+    return found
+
+
+def accuracy(run: Run) -> Finding:
+    """Every final model is within a point of the synchronous baseline."""
+    scores = [story["accuracy"] for story in run.stories if story["model"]]
+    worst, baseline = min(scores, default=0), run.baseline["accuracy"]
+    found = Finding({"accuracy": round(worst, 2), "baseline": round(baseline, 2)})
+    found.require(worst >= baseline - 1, f"{worst:.2f}% is over a point under {baseline:.2f}%")
+    return found
+
+
+CHECKS = [delivery, repair, pace, accuracy]

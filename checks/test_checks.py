@@ -1,0 +1,209 @@
+"""A small real run keeps the promises, and each check catches a doctored copy of its evidence.
+
+Only the checks of safety judge the real run, since this may be a slow machine. The others are shown
+to notice something that they did not notice before the doctoring.
+"""
+
+from __future__ import annotations
+
+import copy
+import os
+from collections.abc import Callable
+from dataclasses import fields, replace
+from pathlib import Path
+
+import pytest
+
+from . import safety, speed
+from .rehearsal import rehearse
+from .run import Run
+
+ROOT = Path(__file__).parent.parent
+RELAYWOOD = os.environ.get("RELAYWOOD", str(ROOT / "target" / "debug" / "relaywood"))
+DOCTORINGS = []
+
+
+@pytest.fixture(scope="module")
+def run(tmp_path_factory: pytest.TempPathFactory) -> Run:
+    return rehearse(RELAYWOOD, tmp_path_factory.mktemp("check") / "run", "torch")
+
+
+def caught_by(check: Callable, words: str) -> Callable:
+    def enter(doctor: Callable[[Run], None]) -> None:
+        DOCTORINGS.append(pytest.param(doctor, check, words, id=doctor.__name__))
+
+    return enter
+
+
+def busy_seal(run: Run) -> dict:
+    """An early seal with an update of station 0, whose disk is never destroyed."""
+    ours = {update[0] for update in run.stories[0]["accepted"]}
+    seal = next(line for line in run.lines if ours & set(line["full"]))
+    seal["full"].sort(key=ours.__contains__)
+    return seal
+
+
+def trainer_diary(run: Run) -> list[list]:
+    return run.stories[-1]["lives"][-1]["diary"]
+
+
+@caught_by(safety.exactly_once, "lost")
+def an_update_is_lost(run):
+    busy_seal(run)["full"].pop()
+
+
+@caught_by(safety.exactly_once, "lost")
+def an_old_update_is_blamed_on_a_destroyed_disk(run):
+    station = run.plan.on(run.faults[-1].machines[0])[0].number
+    run.stories[station]["accepted"].append(["9/0/0", run.faults[0].begin_s, 1, 1.0, 0, 0])
+
+
+@caught_by(safety.exactly_once, "2 verdicts")
+def an_update_is_sealed_twice(run):
+    run.lines[-1]["full"].append(busy_seal(run)["full"][-1])
+
+
+@caught_by(safety.exactly_once, "never accepted")
+def an_update_is_made_up(run):
+    busy_seal(run)["full"].append("0/00000000/7")
+
+
+@caught_by(safety.same_everywhere, "2 ways")
+def stations_disagree_about_a_round(run):
+    run.lines.append(busy_seal(run) | {"state": "other"})
+
+
+@caught_by(safety.same_everywhere, "applied round")
+def a_station_applies_a_round_twice(run):
+    books = run.stories[0]["books"]
+    books.append(books[-1])
+
+
+@caught_by(safety.same_everywhere, "applied round")
+def a_station_skips_a_round(run):
+    del run.stories[0]["books"][-2]
+
+
+@caught_by(safety.same_everywhere, "ended at")
+def a_station_stops_short(run):
+    del run.stories[0]["books"][-100:]
+
+
+@caught_by(safety.receipts, "was told")
+def a_receipt_has_the_wrong_verdict(run):
+    next(entry for entry in trainer_diary(run) if "applied" in entry)[3] = "refused"
+
+
+@caught_by(safety.receipts, "unlike its record")
+def a_receipt_is_for_an_update_that_a_power_cut_erased(run):
+    trainer_diary(run).append([0, "receipt", "11/00000000/0", "accepted", None, None])
+
+
+@caught_by(safety.receipts, "one of each")
+def a_receipt_never_comes(run):
+    diary = trainer_diary(run)
+    diary.remove([entry for entry in diary if "applied" in entry][-1])
+
+
+@caught_by(safety.receipts, "counted")
+def the_metrics_count_more_than_the_record(run):
+    run.stories[0]["lives"][0]["notes"].append([0, "metrics", 0, 10**6, 0, 0])
+
+
+@caught_by(safety.sums, "wrong sum")
+def a_sum_is_not_what_was_offered(run):
+    busy_seal(run)["checksum"] ^= 1
+
+
+@caught_by(safety.sums, "changed after acceptance")
+def an_offer_is_not_what_was_accepted(run):
+    for update in run.stories[0]["accepted"]:
+        update[4] ^= 1
+
+
+@caught_by(safety.sums, "another n")
+def a_sum_is_divided_by_fewer(run):
+    busy_seal(run)["stations"] -= 1
+
+
+@caught_by(safety.staleness, "sweeps old")
+def a_stale_update_gets_full_weight(run):
+    run.stories[0]["accepted"][20][2] -= run.plan.staleness_bound + 1
+
+
+@caught_by(safety.refusals_visible, "not shown")
+def a_refusal_is_hidden(run):
+    seal = busy_seal(run)
+    seal["refused"].append({"id": seal["full"].pop(), "age": 999})
+
+
+@caught_by(safety.books_kept, "miscounts")
+def the_ledger_miscounts(run):
+    run.ledgers[1][0]["updates"]["full"] += 1
+
+
+@caught_by(safety.books_kept, "other gaps")
+def the_ledger_hides_a_gap(run):
+    run.ledgers[0][0]["incarnations"][0]["last_sequence"] += 1
+
+
+@caught_by(safety.books_kept, "own record")
+def a_record_forgets_an_update(run):
+    run.stories[0]["unrecorded"].append(run.stories[0]["accepted"][0][0])
+
+
+@caught_by(safety.norm_bound, "a step moved")
+def a_step_is_too_long(run):
+    run.stories[0]["stepped"].append(run.plan.norm_bound * 1.01)
+
+
+@caught_by(safety.norm_bound, "trainer saw")
+def a_trainer_reads_a_nan(run):
+    trainer_diary(run).append([0, "read", 1, float("nan")])
+
+
+@caught_by(safety.identical_models, "differ")
+def a_trainer_ends_with_other_weights(run):
+    trainer_diary(run)[-1][2] = "other"
+
+
+@caught_by(safety.no_crashes, "exited")
+def a_station_crashes_before_it_is_killed(run):
+    run.stories[0]["lives"][0]["notes"].append([0, "exit", 101])
+
+
+@caught_by(speed.delivery, "overdue")
+def one_station_hears_late(run):
+    for line in run.stories[4]["books"][1:]:
+        line[0] += 300
+
+
+@caught_by(speed.repair, "no seal")
+def a_bystander_hears_nothing_during_a_fault(run):
+    for line in run.stories[4]["books"]:
+        line[0] += 60 * (line[0] > run.faults[0].begin_s)
+
+
+@caught_by(speed.pace, "bystanders kept")
+def bystanders_slow_down(run):
+    for note in (n for story in run.stories for life in story["lives"] for n in life["notes"]):
+        note[2] *= 0.9
+
+
+@caught_by(speed.accuracy, "over a point")
+def the_baseline_is_better(run):
+    run.baseline["accuracy"] = run.stories[0]["accuracy"] + 1.011
+
+
+@pytest.mark.parametrize("check", safety.CHECKS)
+def test_a_real_run_keeps_the_promise(run: Run, check: Callable) -> None:
+    assert check(run).breaches == []
+
+
+@pytest.mark.parametrize(("doctor", "check", "words"), DOCTORINGS)
+def test_doctored_evidence_is_caught(run: Run, doctor, check, words: str) -> None:
+    # Field by field, so that nothing worked out from the true evidence is carried over.
+    doctored = replace(run, **{f.name: copy.deepcopy(getattr(run, f.name)) for f in fields(run)})
+    doctor(doctored)
+    fresh = set(check(doctored).breaches) - set(check(run).breaches)
+    assert any(words in breach for breach in fresh), fresh

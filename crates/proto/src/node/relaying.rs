@@ -53,6 +53,10 @@ impl Node {
     }
 
     fn hold_inward(&mut self, peer: StationId, parcel: Parcel) -> Result<bool, Rejection> {
+        // Only its sponsor hears a leaf, or judges it: it may have been a relay when it made the parcel.
+        if !self.chain.roster().is_trusted(peer) && !self.chain.sponsors(self.me, peer) {
+            return Ok(false);
+        }
         self.check_names(peer, &parcel)?;
         let (round, manifest) = (parcel.round, &parcel.manifest);
         let proposed = self.sealer().is_some_and(|sealer| round <= sealer.tip().round());
@@ -63,9 +67,7 @@ impl Node {
         let has_room = |at: usize| self.chain.has_room_for(manifest[at].id, &manifest[..at]);
         // After a restart we have forgotten which of a leaf's updates we took, as it has its offers.
         let may_take = self.chain.roster().is_trusted(peer)
-            || self.chain.sponsors(self.me, peer)
-                && self.fence.is_passed(&self.chain)
-                && (0..manifest.len()).all(has_room);
+            || self.fence.is_passed(&self.chain) && (0..manifest.len()).all(has_room);
         Ok(may_take && !self.is_barred(peer) && self.hold_at_a_price(peer, (round, &terms), sum))
     }
 

@@ -318,7 +318,10 @@ impl Sealer {
             (period, quickening) = (period.max(self.target_period.min(most)), None);
         }
         if self.target_period < period {
-            let offered_up_to = self.tip.horizon().min(round + self.window(desk.report));
+            // The window's spare rounds are far more notice than is needed when rounds are long.
+            let notice = micros(1.25 * desk.report.survey.loop_s(1.0).min(86_400.0)) + SECOND;
+            let rounds = self.window(desk.report).min(1 + (notice / period) as u64);
+            let offered_up_to = self.tip.horizon().min(round + rounds);
             // One that was announced while delays were long is brought forward when they fall.
             quickening.take_if(|(after, _)| *after > offered_up_to);
             quickening.get_or_insert((offered_up_to, self.target_period));

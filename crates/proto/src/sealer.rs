@@ -21,6 +21,9 @@ use crate::{
 
 /// The most rounds that are open at once.
 pub(crate) const MAX_WINDOW: u64 = 128;
+/// The most rounds that one seal opens. They cannot be closed again, and a restart waits them all out,
+/// so one wild report of a delay must not open many.
+const OPENING: u64 = 6;
 /// The length of a round until the stations have been heard from.
 pub(crate) const FIRST_PERIOD: Micros = 100 * MS;
 const MIN_PERIOD: Micros = 20 * MS;
@@ -202,7 +205,7 @@ impl Sealer {
             checksum: vector.checksum(),
             state: Digest::default(),
             books: Digest::default(),
-            horizon: self.tip.horizon().max(round + window),
+            horizon: (round + window).clamp(self.tip.horizon(), self.tip.horizon() + OPENING),
             elapsed_ms: ((now - self.clock_zero) / MS) as u64,
             period_us: self.schedule.period as u32,
             amendments,

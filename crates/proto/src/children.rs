@@ -77,9 +77,11 @@ impl Guest {
     }
 
     /// The schedule by which the guest's parcels would be in time for `ours`.
-    pub fn schedule(&self, ours: Schedule) -> Option<Schedule> {
+    pub fn schedule(&self, ours: Schedule, fragments: u32) -> Option<Schedule> {
+        // One fragment's parcels may be much larger than the others', and are no stall for being rare.
+        let usual = (1.0 - 0.1 / fragments as f32).min(0.97);
         // A guest that is told to aim beyond the horizon sends no parcel that could correct the figure.
-        let extra = self.parcel_extras.allowance().unwrap_or(0).min(8 * ours.period);
+        let extra = self.parcel_extras.allowance_for(usual).unwrap_or(0).min(8 * ours.period);
         let parcel = self.ping_delays.quantile(0.5)? + extra;
         let delay = self.ping_delays.allowance()?.max(parcel);
         Some(Schedule { at: ours.at - delay - MARGIN, ..ours })

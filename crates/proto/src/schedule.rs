@@ -110,7 +110,12 @@ impl Recent {
 
     /// A figure that the next sample is unlikely to exceed. One stall does not move it.
     pub fn allowance(&self) -> Option<Micros> {
-        let (low, high) = (self.quantile(0.25)?, self.quantile(0.9)?);
+        self.allowance_for(0.9)
+    }
+
+    /// The same, for samples of which those above `quantile` are stalls and the rest are all usual.
+    pub fn allowance_for(&self, quantile: f32) -> Option<Micros> {
+        let (low, high) = (self.quantile(0.25)?, self.quantile(quantile)?);
         Some(high + (high - low) / 2)
     }
 }

@@ -79,7 +79,9 @@ impl Node {
             serving: self.is_serving(),
             path,
             rooted,
-            schedule: self.schedule().and_then(|ours| guest.schedule(ours)),
+            schedule: self
+                .schedule()
+                .and_then(|ours| guest.schedule(ours, self.chain.layout().fragments)),
             horizon: horizon.map(|(round, as_of)| (round, self.now - as_of)),
         };
         self.effects.send(Link::In(peer), Message::Pulse(pulse));

@@ -16,7 +16,7 @@ use crate::{
 
 /// A connection on which nothing has arrived for this long is closed.
 const IDLE: Micros = 8 * SECOND;
-/// A child that has not pinged for this long no longer counts in reports.
+/// A child that has not pinged for this long, or for three of its gaps, no longer counts in reports.
 const ABSENT: Micros = SECOND;
 /// What a child's deadline leaves, beyond the delays measured, for adding its parcel to the rest.
 const MARGIN: Micros = 3 * MS;
@@ -30,6 +30,8 @@ const SPARED: Micros = 5 * SECOND;
 #[derive(Default)]
 pub(crate) struct Guest {
     pub heard_at: Micros,
+    /// When its last ping came, and how long after the one before, with the peaks wearing off slowly.
+    pinged: Option<(Micros, Micros)>,
     /// Our clock at a ping's arrival, less the guest's at its sending.
     ping_delays: Recent,
     /// How much longer than a ping a parcel takes.
@@ -68,6 +70,8 @@ pub(crate) struct Children {
 impl Guest {
     pub fn note_ping(&mut self, now: Micros, sent_at: Micros) {
         self.ping_delays.push(now, now - sent_at);
+        let gap = self.pinged.map_or(0, |(at, gap)| (now - at).min(IDLE / 3).max(gap * 7 / 8));
+        self.pinged = Some((now, gap));
     }
 
     pub fn note_parcel(&mut self, now: Micros, sent_at: Micros) {
@@ -178,7 +182,10 @@ impl Children {
 
     /// The children that have been heard from lately.
     pub fn present(&self, now: Micros) -> impl Iterator<Item = (StationId, &Child)> {
-        self.iter().filter(move |(id, _)| now - self.guests[id].heard_at < ABSENT)
+        self.iter().filter(move |(id, _)| {
+            let Guest { heard_at, pinged, .. } = self.guests[id];
+            now - heard_at < ABSENT.max(3 * pinged.map_or(0, |(_, gap)| gap))
+        })
     }
 
     /// Looks at the children's links. Returns how many have sums waiting, by our count or their own,

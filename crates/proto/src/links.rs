@@ -22,7 +22,7 @@ const CALMING: Micros = 30 * SECOND;
 const LINGER: Micros = 3 * SECOND;
 /// A connection that has been silent this long is dialled afresh, rather than left to TCP's back-off.
 const GIVE_UP: Micros = 3 * SECOND;
-const MAX_UNANSWERED: usize = 64;
+const MAX_GAP: Micros = 2 * SECOND;
 
 /// A peer's latest pulse.
 #[derive(Clone, Debug)]
@@ -57,6 +57,8 @@ struct Peer {
     pinged_at: Option<Micros>,
     unanswered: VecDeque<Micros>,
     round_trips: Recent,
+    /// The shortest round trip yet. What a ping takes beyond it, it spends in queues.
+    best: Option<Micros>,
     /// How long an answer may take.
     patience: Micros,
     /// What is allowed beyond the round trips measured, and when that last grew.
@@ -80,6 +82,7 @@ impl Links {
             pinged_at: None,
             unanswered: VecDeque::new(),
             round_trips: Recent::default(),
+            best: None,
             patience: SECOND,
             slack: (SLACK, now - SECOND),
             answer: None,
@@ -134,7 +137,7 @@ impl Links {
                 _ => {}
             }
             if let Some(pinged_at) = peer.pinged_at.filter(|_| wanted) {
-                effects.is_due(now, pinged_at + peer.beat);
+                effects.is_due(now, pinged_at + peer.gap());
             }
         }
     }
@@ -192,6 +195,11 @@ impl Links {
         self.overdue_at(id).is_some_and(|(_, silent_at)| now >= silent_at)
     }
 
+    /// How long pings to a peer have lately spent in queues.
+    pub fn queueing(&self, id: StationId) -> Micros {
+        self.peers.get(&id).map_or(0, Peer::queueing)
+    }
+
     /// The usual round trip to a peer.
     pub fn round_trip(&self, id: StationId) -> Option<Micros> {
         self.peers.get(&id)?.round_trips.quantile(0.5)
@@ -202,6 +210,7 @@ impl Peer {
     fn note_round_trip(&mut self, now: Micros, round_trip: Micros) {
         self.failures = 0;
         self.round_trips.push(now, round_trip);
+        self.best = Some(self.best.map_or(round_trip, |best| best.min(round_trip)));
         let [usual, worst] = [0.5, 0.97].map(|q| self.round_trips.quantile(q).unwrap_or(0));
         // An answer that was nearly taken for silence doubles the slack, which then wears off slowly.
         // Otherwise a crowded machine would set off move after move, and each would crowd it more.
@@ -231,9 +240,22 @@ impl Peer {
         }
     }
 
+    fn queueing(&self) -> Micros {
+        self.round_trips.lately().zip(self.best).map_or(0, |(lately, best)| lately - best)
+    }
+
+    /// The time between pings. It grows when they queue or go unanswered, or else a relay that is short
+    /// of processor time would spend all of it on pings.
+    fn gap(&self) -> Micros {
+        let waited =
+            self.unanswered.front().zip(self.pinged_at).map_or(0, |(oldest, last)| last - oldest);
+        let overdue = waited - self.best.unwrap_or(0);
+        self.beat.max((2 * self.queueing()).max(overdue).min(MAX_GAP))
+    }
+
     fn ping_is_due(&self, now: Micros) -> bool {
         // A ping may go a little early, so that those to different peers share a wake-up.
-        let due = |at: Micros| now >= at + self.beat * 7 / 8;
-        self.unanswered.len() < MAX_UNANSWERED && self.pinged_at.is_none_or(due)
+        let due = |at: Micros| now >= at + self.gap() - self.beat / 8;
+        self.pinged_at.is_none_or(due)
     }
 }

@@ -159,6 +159,8 @@ pub struct Report {
     pub accused: Vec<StationId>,
     /// The length of round that the slowest link has been measured to need, if it is not keeping up.
     pub needs_period: Micros,
+    /// The time that each station's pings to its parent spend in queues, added up.
+    pub queueing: Micros,
     /// Whether any station in it has an update that waits for its verdict.
     pub waiting: bool,
 }
@@ -195,6 +197,7 @@ impl Report {
         }
         self.reach = self.reach.saturating_add(other.reach);
         self.survey.merge(&other.survey);
+        self.queueing = self.queueing.saturating_add(other.queueing);
         self.waiting |= other.waiting;
         self.needs_period = self.needs_period.max(other.needs_period);
         unite(&mut self.deserted, &other.deserted);

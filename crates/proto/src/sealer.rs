@@ -351,7 +351,14 @@ impl Sealer {
             .map_or(0, |bound| micros(1.25 * lag_s / (bound - 3) as f32 / fragments));
         self.link_bound = for_links > for_learning.max(for_window);
         let chosen = for_learning.max(for_links).max(for_window).max(for_bound).max(MIN_PERIOD);
-        let chosen = desk.report.needs_period.clamp(chosen, chosen.saturating_mul(MAX_STRETCH));
+        // If pings queue all over the tree, the relays are short of time, and have more with fewer rounds.
+        let for_relays =
+            4 * (desk.report.queueing / Micros::from(desk.report.reach.max(1))).min(SECOND);
+        let chosen = desk
+            .report
+            .needs_period
+            .max(for_relays)
+            .clamp(chosen, chosen.saturating_mul(MAX_STRETCH));
         settings.round_ms.map_or(chosen, |ms| Micros::from(ms) * MS).clamp(MS, MAX_PERIOD)
     }
 }

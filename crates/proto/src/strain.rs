@@ -34,7 +34,7 @@ impl Strain {
     /// do, they arrive as fast as the link can bring them.
     pub fn note_pulse(&mut self, now: Micros, parents: Round, ours: Round, period: Micros) {
         // A link on which nothing moved for a while was cut, not slow.
-        let was_cut = now - std::mem::replace(&mut self.pulse_at, now) > 600 * MS;
+        let was_cut = now - std::mem::replace(&mut self.pulse_at, now) > SECOND;
         if was_cut || parents.since(ours) < 2 {
             self.queue = None;
             return;

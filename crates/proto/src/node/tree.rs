@@ -7,7 +7,7 @@ use crate::children::Child;
 use crate::message::{MAX_DEPTH, MAX_REPORTED};
 use crate::uplink::Situation;
 use crate::{
-    EdgeId, Event, Link, MS, Message, Micros, Ping, Plan, Pulse, Rejection, Report, Round,
+    EdgeId, Event, Link, MS, Message, Micros, Ping, Plan, Pulse, Rejection, Report, Round, SECOND,
     StationId,
 };
 
@@ -51,6 +51,10 @@ impl Node {
             adopted: Vec::new(),
             accused: self.conduct.accused(self.now).take(MAX_REPORTED).collect(),
             needs_period: self.strain.need(self.now),
+            queueing: self
+                .uplink
+                .parent()
+                .map_or(0, |parent| self.links.queueing(parent.station).min(SECOND)),
             waiting: self.outbox.len() > 0,
         };
         for (id, child) in self.children.present(self.now) {

@@ -5,13 +5,14 @@ use std::sync::Arc;
 
 use crate::census::Reader;
 use crate::effects::Effects;
+use crate::layout::NOMINAL_BITS;
 use crate::links::BEAT;
 use crate::relay::Open;
 use crate::replica::{Replica, Sealed};
 use crate::schedule::Recent;
 use crate::{
-    Chain, EdgeId, FragmentId, Link, MS, Message, Micros, Packed, Remainder, Report, Round, SECOND,
-    Schedule, StationId, Vector,
+    Chain, EdgeId, FragmentId, Layout, Link, MS, Message, Micros, Packed, Remainder, Report, Round,
+    SECOND, Schedule, StationId, Vector,
 };
 
 /// A connection on which nothing has arrived for this long is closed.
@@ -81,12 +82,17 @@ impl Guest {
     }
 
     /// The schedule by which the guest's parcels would be in time for `ours`.
-    pub fn schedule(&self, ours: Schedule, fragments: u32) -> Option<Schedule> {
-        // One fragment's parcels may be much larger than the others', and are no stall for being rare.
-        let usual = (1.0 - 0.1 / fragments as f32).min(0.97);
+    pub fn schedule(&self, ours: Schedule, layout: &Layout, link_mbit: f32) -> Option<Schedule> {
+        let mut extra = self.parcel_extras.allowance().unwrap_or(0);
+        if layout.fragments > 1 {
+            // A parcel that misses its round waits a whole sweep, and some fragments' parcels are
+            // always longer than the rest. So the allowance is for the longest, with room to spare.
+            let guess = (layout.len(FragmentId(0)) as f32 * NOMINAL_BITS / link_mbit) as Micros;
+            let longest = self.parcel_extras.allowance_for(0.97).filter(|_| self.parcel_extras.is_full());
+            extra = extra.max(longest.unwrap_or(guess.min(SECOND))) + ours.period / 8;
+        }
         // A guest that is told to aim beyond the horizon sends no parcel that could correct the figure.
-        let extra = self.parcel_extras.allowance_for(usual).unwrap_or(0).min(8 * ours.period);
-        let parcel = self.ping_delays.quantile(0.5)? + extra;
+        let parcel = self.ping_delays.quantile(0.5)? + extra.min(8 * ours.period);
         let delay = self.ping_delays.allowance()?.max(parcel);
         Some(Schedule { at: ours.at - delay - MARGIN, ..ours })
     }

@@ -10,7 +10,8 @@ use crate::{Digest, Layout, PublicKey, Roster, StationId};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Relaying {
-    /// Inward once, when the round closes here. Outward a few times, as far as the link has room.
+    /// Inward once, when the round closes here. Outward a few times, if the seal is still far off
+    /// and the link has room.
     #[default]
     Paced,
     /// In every direction as soon as the link is idle. The earliest news, and the most traffic.

@@ -8,13 +8,14 @@ use crate::{
     EdgeId, Link, MS, Message, Micros, Output, Ping, Pulse, Report, Round, SECOND, StationId,
 };
 
-/// The time between pings to a parent.
+/// The time between a relay's pings to its parent, and between anyone's when something is amiss.
 pub(crate) const BEAT: Micros = 100 * MS;
-/// The time between pings to a station that is only kept in reserve.
+/// The time between a leaf's pings while seals come on time, which shows well enough that the parent
+/// lives. A relay pings its fallback as often, and a leaf less often still.
 pub(crate) const SLOW_BEAT: Micros = 4 * BEAT;
 /// How much later than usual an answer must be to count as silence. Being wrong costs little: a
 /// station leaves its parent only for another that has answered meanwhile.
-const SLACK: Micros = 100 * MS;
+const SLACK: Micros = 80 * MS;
 const MAX_SLACK: Micros = SECOND;
 /// How long extra slack takes to wear off.
 const CALMING: Micros = 30 * SECOND;

@@ -103,6 +103,10 @@ impl Recent {
         self.by_size.get(rank as usize).copied()
     }
 
+    pub fn is_full(&self) -> bool {
+        self.by_age.len() == Self::KEPT
+    }
+
     /// The least of the last few samples. It follows a lasting change quickly, and ignores a stall.
     pub fn lately(&self) -> Option<Micros> {
         self.by_age.iter().rev().take(5).min().copied()

@@ -33,6 +33,8 @@ pub(crate) struct Situation<'a> {
     pub period: Micros,
     /// While fragments are being fetched, seals are expected to be late.
     pub whole: bool,
+    /// Whether the station has no children, and nothing urgent to report.
+    pub quiet: bool,
 }
 
 /// A decision to change parent.
@@ -148,14 +150,21 @@ impl Uplink {
         self.searching_since = trouble.map(|_| self.searching_since.unwrap_or(now));
 
         let candidates = self.candidates(now, trouble, situation.chain, links);
+        let calm_beat = if situation.quiet { 3 * SLOW_BEAT } else { SLOW_BEAT };
         for &(id, _) in &candidates {
-            links.want(now, id, if trouble.is_some() { BEAT } else { SLOW_BEAT });
+            links.want(now, id, if trouble.is_some() { BEAT } else { calm_beat });
             if starts_search {
                 links.ping_soon(id);
             }
         }
         if let Some(parent) = self.parent {
-            links.want(now, parent.station, BEAT);
+            let seal_is_due = situation.progress_at + situation.period * 9 / 8 + 10 * MS;
+            let in_step = links.answer(parent.station).is_some_and(|answer| answer.lead < 2);
+            let calm = situation.quiet
+                && in_step
+                && now - parent.since > SECOND
+                && !effects.is_due(now, seal_is_due);
+            links.want(now, parent.station, if calm { SLOW_BEAT } else { BEAT });
         }
 
         let chosen = self.choose(now, trouble, &candidates, situation, links)?;

@@ -395,7 +395,7 @@ impl Node {
 
     /// Lets every part act on what has happened, and say when it next has something to do.
     fn advance(&mut self) {
-        self.effects.wake_at = self.now + BEAT;
+        self.effects.wake_at = self.now + 2 * BEAT;
         self.advance_council();
         self.advance_census();
         self.advance_tree();

@@ -201,7 +201,11 @@ impl Node {
             let cut = self.cut(round, at, schedule.period);
             self.effects.outputs.extend(cut.map(Output::Cut));
         }
-        if let Some((round, _)) = self.cadence.close.ring(self.now, schedule, 0, &mut self.effects)
+        if self.outbox.len() == 0 && self.children.iter().next().is_none() {
+            // With nothing to send, the close is not worth waking for.
+            self.cadence.close.rang_at = self.now - schedule.shortest() / 2;
+        } else if let Some((round, _)) =
+            self.cadence.close.ring(self.now, schedule, 0, &mut self.effects)
         {
             self.cadence.closed_at = self.now;
             self.offer(round);

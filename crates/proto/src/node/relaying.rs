@@ -5,12 +5,13 @@ use std::sync::Arc;
 use super::Node;
 use crate::children::SharedCoding;
 use crate::guard::Budgets;
+use crate::ids::micros;
 use crate::layout::NOMINAL_BITS;
 use crate::relay::{Source, Sum};
 use crate::sealer::MAX_WINDOW;
 use crate::{
-    EdgeId, Entry, Event, FragmentId, Link, Message, Micros, Packed, Parcel, Rejection, Relaying,
-    Round, StationId, Terms, Verdict,
+    EdgeId, Entry, Event, FragmentId, Link, MS, Message, Micros, Packed, Parcel, Rejection,
+    Relaying, Round, StationId, Terms, Verdict,
 };
 
 /// The most parcels that cross an edge in one direction for one round.
@@ -19,6 +20,8 @@ const MAX_PARCELS: u32 = 16;
 const LATE_PARCELS: usize = 3;
 /// Paced relaying sends outward no less than a usual round's updates, halved this many times.
 const MAX_HALVINGS: u32 = 3;
+/// Nor does it send what would be only just ahead of its seal. The look-ahead guesses that much unaided.
+const WORTHWHILE_LEAD: Micros = 400 * MS;
 
 pub(super) fn parcel(
     edge: EdgeId,
@@ -189,6 +192,10 @@ impl Node {
         for (round, open) in self.relay.iter_mut() {
             if relaying == Relaying::Paced && round > last_closed {
                 break;
+            }
+            let seal_in = schedule.close(round) + micros(self.cadence.loop_s()) - self.now;
+            if relaying == Relaying::Paced && seal_in < WORTHWHILE_LEAD {
+                continue;
             }
             let mut coding = SharedCoding::default();
             for (id, child) in self.children.iter() {

@@ -76,6 +76,7 @@ impl Node {
         let (path, rooted) = self.path();
         let horizon =
             self.sealer().map(|sealer| (sealer.tip().horizon(), self.now)).or(self.fence.word());
+        let link_mbit = self.chain.roster().get(peer).map_or(f32::INFINITY, |peer| peer.link_mbit);
         let pulse = Pulse {
             echo,
             edge: guest.child.as_ref().map(|child| child.edge),
@@ -85,7 +86,7 @@ impl Node {
             rooted,
             schedule: self
                 .schedule()
-                .and_then(|ours| guest.schedule(ours, self.chain.layout().fragments)),
+                .and_then(|ours| guest.schedule(ours, self.chain.layout(), link_mbit)),
             horizon: horizon.map(|(round, as_of)| (round, self.now - as_of)),
         };
         self.effects.send(Link::In(peer), Message::Pulse(pulse));
@@ -201,7 +202,9 @@ impl Node {
                 true => (self.now, 1),
                 false => (self.progress_at, self.period()),
             };
-            let situation = Situation { chain: &self.chain, progress_at, period, whole };
+            let quiet =
+                children == 0 && self.chain.latest_terms().is_some() && !self.is_in_lockstep();
+            let situation = Situation { chain: &self.chain, progress_at, period, whole, quiet };
             if let Some(change) =
                 self.uplink.review(self.now, &situation, &mut self.links, &mut self.effects)
             {

@@ -88,7 +88,8 @@ impl Guest {
             // A parcel that misses its round waits a whole sweep, and some fragments' parcels are
             // always longer than the rest. So the allowance is for the longest, with room to spare.
             let guess = (layout.len(FragmentId(0)) as f32 * NOMINAL_BITS / link_mbit) as Micros;
-            let longest = self.parcel_extras.allowance_for(0.97).filter(|_| self.parcel_extras.is_full());
+            let longest =
+                self.parcel_extras.allowance_for(0.97).filter(|_| self.parcel_extras.is_full());
             extra = extra.max(longest.unwrap_or(guess.min(SECOND))) + ours.period / 8;
         }
         // A guest that is told to aim beyond the horizon sends no parcel that could correct the figure.

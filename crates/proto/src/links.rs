@@ -32,6 +32,8 @@ pub(crate) struct Answer {
     pub at: Micros,
     /// How many rounds the peer was ahead of us when it arrived.
     pub lead: i64,
+    /// The same, for the pulse before it.
+    pub lead_before: i64,
     /// Whether it came as quickly as answers from that peer do at their best.
     pub prompt: bool,
 }
@@ -177,7 +179,8 @@ impl Links {
             peer.note_round_trip(now, now - echo);
         }
         let lead = pulse.round.0 as i64 - our_round.0 as i64;
-        peer.answer = Some(Answer { pulse, at: now, lead, prompt });
+        let lead_before = peer.answer.as_ref().map_or(0, |answer| answer.lead);
+        peer.answer = Some(Answer { pulse, at: now, lead, lead_before, prompt });
     }
 
     /// The latest pulse on the present connection.

@@ -33,7 +33,7 @@ pub(crate) struct Situation<'a> {
     pub period: Micros,
     /// While fragments are being fetched, seals are expected to be late.
     pub whole: bool,
-    /// Whether the station has no children, and nothing urgent to report.
+    /// Whether the station has no children, and so nothing urgent to report.
     pub quiet: bool,
 }
 
@@ -151,8 +151,12 @@ impl Uplink {
 
         let candidates = self.candidates(now, trouble, situation.chain, links);
         let calm_beat = if situation.quiet { 3 * SLOW_BEAT } else { SLOW_BEAT };
+        let is_news = |since| {
+            now - since < 2 * DESPERATE || !situation.quiet && trouble != Some(Trouble::Stalled)
+        };
+        let pressing = self.searching_since.is_some_and(is_news);
         for &(id, _) in &candidates {
-            links.want(now, id, if trouble.is_some() { BEAT } else { calm_beat });
+            links.want(now, id, if pressing { BEAT } else { calm_beat });
             if starts_search {
                 links.ping_soon(id);
             }
@@ -163,7 +167,7 @@ impl Uplink {
             let calm = situation.quiet
                 && in_step
                 && now - parent.since > SECOND
-                && !effects.is_due(now, seal_is_due);
+                && !(effects.is_due(now, seal_is_due) && now < seal_is_due + 2 * DESPERATE);
             links.want(now, parent.station, if calm { SLOW_BEAT } else { BEAT });
         }
 
@@ -229,11 +233,15 @@ impl Uplink {
         chain: &Chain,
         links: &Links,
     ) -> Vec<(StationId, bool)> {
-        // Just after a start, the others may simply not be up yet.
+        // While there is no leader everyone is stalled, and just after a start the others may simply not
+        // be up yet. If all then dialled far and wide, the council would have no time left to elect.
         let urgent = self.edges > 0 && trouble != Some(Trouble::Stalled);
-        let step = if urgent { 120 * MS } else { 600 * MS };
         let searched = now - self.searching_since.unwrap_or(now);
-        let width = KEPT_WARM + (searched / step) as usize;
+        let width = KEPT_WARM
+            + match urgent {
+                true => (searched / (120 * MS)) as usize,
+                false => (1 + searched / SECOND).ilog2() as usize,
+            };
 
         let mut candidates = Vec::new();
         let mut choices = self.choices.iter();
@@ -253,9 +261,14 @@ impl Uplink {
                 !links.is_silent(now, *id) && links.answer(*id).is_some_and(claims)
             };
             candidates.extend(council.iter().filter(|id| leads(id)).map(|id| (*id, false)));
-            candidates.extend(council.iter().filter(|id| !leads(id)).map(|id| (*id, true)));
+            // Only the stations near the centre keep in touch with every member. The others try them in turn.
+            let central = self.choices.len() <= KEPT_WARM + 1;
+            let turn = self.me.index() + (searched / DESPERATE) as usize;
+            let asked = council.iter().cycle().skip(turn % council.len().max(1));
+            let asked = asked.take(if central { council.len() } else { 1 });
+            candidates.extend(asked.filter(|id| !leads(id)).map(|id| (*id, true)));
         }
-        if searched > 3 * DESPERATE {
+        if searched > 3 * DESPERATE && (urgent || searched > 10 * DESPERATE) {
             // The council that we know of may be long gone. Try the whole roster, a few at a time.
             let roster = chain.roster();
             let turn = (searched / (3 * DESPERATE)) as usize * 2 + self.me.index();
@@ -291,7 +304,7 @@ impl Uplink {
             let Some(answer) = links.answer(station).filter(|one| !one.is_stranded()) else {
                 continue;
             };
-            let Answer { pulse, at, lead, prompt } = answer;
+            let Answer { pulse, at, lead, lead_before, prompt } = answer;
             let shun = self.shun_on(now, station);
             let faulty = shun.is_some_and(|shun| shun.fault.is_some());
             let fit =
@@ -314,7 +327,10 @@ impl Uplink {
                 Some(Trouble::Orphaned) if available => ("it was the best parent in reach", false),
                 Some(Trouble::Silent) if available => ("the parent fell silent", true),
                 Some(Trouble::Faulty(fault)) if available => (fault, true),
-                Some(Trouble::Stalled) if available && *lead >= 2 => ("no seals came", true),
+                // One answer is not enough: seals that resume reach some stations a moment before others.
+                Some(Trouble::Stalled) if available && lead.min(lead_before) >= &2 => {
+                    ("no seals came", true)
+                }
                 Some(Trouble::Stalled) if available && has_our_fragments => {
                     ("the parent was behind our books", false)
                 }

@@ -194,7 +194,9 @@ impl Node {
             return self.offer_step();
         }
         let Some(schedule) = self.schedule() else { return };
-        let lead = self.cadence.lead();
+        // With several fragments, an update that is a moment late waits a whole sweep.
+        let spare = if self.chain.layout().fragments > 1 { schedule.period / 4 } else { 0 };
+        let lead = self.cadence.lead() + spare;
         if let Some((round, at)) =
             self.cadence.cut.ring(self.now, schedule, lead, &mut self.effects)
         {

@@ -202,8 +202,7 @@ impl Node {
                 true => (self.now, 1),
                 false => (self.progress_at, self.period()),
             };
-            let quiet =
-                children == 0 && self.chain.latest_terms().is_some() && !self.is_in_lockstep();
+            let quiet = children == 0 && !self.is_in_lockstep();
             let situation = Situation { chain: &self.chain, progress_at, period, whole, quiet };
             if let Some(change) =
                 self.uplink.review(self.now, &situation, &mut self.links, &mut self.effects)

@@ -11,7 +11,7 @@ use crate::{Params, Step};
 /// A push that was heard is likely to go on for some rounds, so it counts this many times.
 const HEARD_PERSISTENCE: f32 = 2.0;
 /// The velocity is expected to change by this many times its recent change.
-const TREND_PERSISTENCE: f32 = 1.3;
+const TREND_PERSISTENCE: f32 = 1.5;
 /// Velocity says nothing about the far future, so a straggler looks at most this many foresights on.
 const MOST_LEAD: f32 = 4.0;
 /// The rounding error is kept in a byte, in this part of a grid step.
@@ -50,10 +50,6 @@ pub struct Outlook<'a> {
     pub lead_sweeps: f32,
     /// This station's step time.
     pub step_sweeps: f32,
-    /// The rounds of this fragment sealed so far.
-    pub sealed_sweeps: u64,
-    /// The roster's size.
-    pub stations: u32,
 }
 
 /// One station's work on one fragment since its last update.

@@ -37,8 +37,6 @@ const MOST_SHORTFALL: f32 = 4.0;
 const MOST_ADAM_STEPS: f32 = 5.0;
 /// As in Adam, gradients fainter than this are not scaled up.
 const ADAM_EPSILON: f32 = 1e-8;
-/// The weight of new sums in the whitening, per lag.
-const REFRESH_PER_LAG: f32 = 0.23;
 /// The L2 penalty per input at a loss of 1 and this many rows. It follows a power of their ratio.
 const DECAY: f32 = 4.3e-05;
 const DECAY_ROWS: f32 = 32_768.0;
@@ -71,30 +69,34 @@ struct Recipe {
     foresight_of_memory: f32,
     /// How long the rate takes to make up a shortfall in speed.
     response: f32,
+    /// The weight of new sums in the whitening, per lag.
+    refresh: f32,
 }
 
 const RELAYED: Recipe = Recipe {
-    speed: 0.185,
+    speed: 0.2,
     warm_up: 5.6,
-    prime: 15.0,
-    slowing_power: 1.14,
-    memory: 7.0,
-    memory_power: 0.58,
-    foresight: 0.68,
-    foresight_of_memory: 0.1,
-    response: 0.6,
+    prime: 16.0,
+    slowing_power: 1.2,
+    memory: 6.3,
+    memory_power: 0.6,
+    foresight: 0.65,
+    foresight_of_memory: 0.09,
+    response: 0.7,
+    refresh: 0.23,
 };
 
 const LOCKSTEP: Recipe = Recipe {
-    speed: 0.2,
-    warm_up: 3.0,
-    prime: 20.0,
-    slowing_power: 0.5,
-    memory: 4.0,
-    memory_power: 0.3,
-    foresight: 0.3,
-    foresight_of_memory: 0.11,
-    response: 0.7,
+    speed: 0.18,
+    warm_up: 4.3,
+    prime: 16.0,
+    slowing_power: 0.86,
+    memory: 3.3,
+    memory_power: 1.0,
+    foresight: 0.09,
+    foresight_of_memory: 0.02,
+    response: 1.0,
+    refresh: 0.08,
 };
 
 /// Tuning for synchronous training, as multiples of what suits it best in general.
@@ -129,8 +131,6 @@ pub struct Conditions<'a> {
     pub adam_rate: Option<f32>,
     /// The grid against the root mean square of an update, if the user has chosen it.
     pub grid: Option<f32>,
-    /// Whether the slowest link sets the length of a sweep.
-    pub link_bound: bool,
     /// Set if every round waits for every station. The survey's times are then ignored.
     pub lockstep: Option<Lockstep>,
 }
@@ -214,13 +214,13 @@ impl Progress {
     }
 
     /// How much of the whitening to replace now. Refreshes get rarer as the model settles.
-    fn take_refresh(&mut self) -> f32 {
+    fn take_refresh(&mut self, per_lag: f32) -> f32 {
         let (gap, maturity) = (self.age - self.refreshed_at, 1.0 + self.age / 30.0);
         if gap < 0.25 * maturity {
             return 0.0;
         }
         self.refreshed_at = self.age;
-        (gap * (REFRESH_PER_LAG / maturity).max(1.0 / self.age)).min(1.0)
+        (gap * (per_lag / maturity).max(1.0 / self.age)).min(1.0)
     }
 }
 
@@ -297,7 +297,7 @@ pub fn step(now: &Conditions, previous: &Step, params: &Params, round: Gathered)
     Step {
         rate: rate * brake,
         momentum: momentum * brake,
-        refresh: if update > 0.0 { progress.take_refresh() } else { 0.0 },
+        refresh: if update > 0.0 { progress.take_refresh(recipe.refresh) } else { 0.0 },
         foresight: recipe.foresight * lag + recipe.foresight_of_memory * (aim.memory - 1.0),
         trend_momentum: if lag > TREND_FROM { 1.0 - 1.0 / (1.0 + TREND_LAGS * lag) } else { 0.0 },
         decay_per_input: now.decay_per_input(),

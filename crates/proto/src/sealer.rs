@@ -65,7 +65,6 @@ pub(crate) struct Sealer {
     /// No round is proposed before this, even if it is due.
     not_before: Micros,
     target_period: Micros,
-    link_bound: bool,
     /// A running mean of the bytes that a round puts on an edge.
     round_bytes: f32,
     /// The moment at which the training clock read zero.
@@ -93,7 +92,6 @@ impl Sealer {
             schedule: Schedule { round, at, period, quickening: None },
             not_before: now + GATHERING,
             target_period: period,
-            link_bound: false,
             round_bytes: chain.layout().len(FragmentId(0)) as f32 * NOMINAL_BITS / 8.0,
             clock_zero: applied_at - head.map_or(0, |seal| seal.elapsed_ms as Micros * MS),
             fed_at: now,
@@ -255,7 +253,6 @@ impl Sealer {
             sync_rate: desk.settings.sync_rate,
             adam_rate: desk.settings.adam_rate,
             grid: desk.settings.grid,
-            link_bound: self.link_bound,
             lockstep: None,
         };
         // A synchronous run's first sweep is not a step.
@@ -349,7 +346,6 @@ impl Sealer {
             .staleness_bound
             .filter(|bound| *bound > 4)
             .map_or(0, |bound| micros(1.25 * lag_s / (bound - 3) as f32 / fragments));
-        self.link_bound = for_links > for_learning.max(for_window);
         let chosen = for_learning.max(for_links).max(for_window).max(for_bound).max(MIN_PERIOD);
         // If pings queue all over the tree, the relays are short of time, and have more with fewer rounds.
         let for_relays =

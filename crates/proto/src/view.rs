@@ -19,7 +19,6 @@ pub struct View {
     pub(crate) sweep_s: f32,
     /// The rounds of this fragment sealed so far.
     pub sealed_sweeps: u64,
-    pub(crate) stations: u32,
     pub(crate) norm_bound: f32,
 }
 
@@ -53,8 +52,6 @@ impl View {
             heard: &heard,
             lead_sweeps: self.lead_sweeps,
             step_sweeps: step_s / self.sweep_s,
-            sealed_sweeps: self.sealed_sweeps,
-            stations: self.stations,
         };
         learner.look_ahead(&outlook, weights_out);
     }

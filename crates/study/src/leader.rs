@@ -6,6 +6,7 @@ use relaywood_optim::{Conditions, Params, Scale, Step, Strip, Survey, deal, tune
 use relaywood_task::baseline::Setup;
 
 use crate::profile::Profile;
+use crate::variant::Variant;
 
 /// The default norm bound, against the norm of the first weights.
 const NORM_BOUND: f32 = 0.25;
@@ -57,7 +58,8 @@ pub struct Leader {
     pub largest_move: f32,
     /// The entropy of a recent sum, per parameter.
     pub bits: f64,
-    profile: Profile,
+    pub profile: Profile,
+    pub variant: Variant,
     stations: u32,
     parameters: usize,
     sync_rate: f32,
@@ -65,9 +67,9 @@ pub struct Leader {
 }
 
 impl Leader {
-    pub fn new(setup: &Setup, profile: &Profile, whiten: bool) -> Self {
+    pub fn new(setup: &Setup, profile: &Profile, variant: Variant) -> Self {
         let fragment = |strips: Vec<Strip>| {
-            let shapes: Vec<_> = strips.iter().filter(|_| whiten).map(|s| s.shape).collect();
+            let shapes: Vec<_> = strips.iter().map(|s| s.shape).collect();
             let mut fragment = Fragment { strips, rounds: VecDeque::new() };
             let params = Params::shaped(fragment.gather(setup.weights), &shapes);
             let step = Step::default();
@@ -83,6 +85,7 @@ impl Leader {
             largest_move: 0.0,
             bits: 5.0,
             profile: profile.clone(),
+            variant,
             stations: setup.task.shards.len() as u32,
             parameters: setup.weights.len(),
             sync_rate: setup.rate_hint,
@@ -106,7 +109,6 @@ impl Leader {
             sync_rate: self.sync_rate,
             adam_rate: None,
             grid: None,
-            link_bound: self.profile.bits_per_s.is_some(),
             lockstep: self.profile.lock_step.then_some(tune::Lockstep { speed: 1.0, memory: 1.0 }),
         }
     }
@@ -132,10 +134,11 @@ impl Leader {
             &last.params,
             tune::Gathered { sum: &sum, unit, updates },
         );
+        step = self.variant.adjust(step, self.sync_rate, (now_s / self.profile.duration_s) as f32);
         let energy: f64 = sum.iter().map(|&value| f64::from(value).powi(2)).sum();
         let moved = step.reach() * unit * energy.sqrt() as f32 / self.first_norm;
         self.largest_move = self.largest_move.max(moved);
-        if moved > NORM_BOUND {
+        if moved > NORM_BOUND && !self.profile.lock_step && self.variant.plain.is_none() {
             step = step.slowed(NORM_BOUND / moved);
         }
         let params = last.params.stepped(&step, &sum, unit);

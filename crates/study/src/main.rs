@@ -6,6 +6,7 @@ mod leader;
 mod profile;
 mod run;
 mod station;
+mod variant;
 
 use std::path::Path;
 
@@ -15,6 +16,7 @@ use relaywood_task::baseline::{Setup, synchronous};
 use relaywood_task::{DataError, Mlp, Synthetic, Task};
 
 use crate::profile::{Name, Profile};
+use crate::variant::Variant;
 
 /// How soon the optimiser gets within a point of the synchronous baseline, in virtual time.
 #[derive(Parser)]
@@ -39,9 +41,8 @@ struct Options {
     stop_s: Option<f64>,
     #[arg(long)]
     fragments: Option<usize>,
-    /// Hide the model's shapes, which leaves plain momentum.
-    #[arg(long)]
-    plain: bool,
+    #[command(flatten)]
+    variant: Variant,
     /// Let stations hear nothing before it is sealed.
     #[arg(long)]
     sealed_only: bool,
@@ -76,7 +77,7 @@ impl Options {
         let (baseline, rate) = (tuned.accuracy, tuned.rate);
         setup.rate_hint = self.sync_rate.unwrap_or(rate);
         let outcome =
-            run::run(&setup, &profile, !self.plain, self.stop_s.unwrap_or(profile.duration_s));
+            run::run(&setup, &profile, self.variant, self.stop_s.unwrap_or(profile.duration_s));
         let passed_s = outcome.time_to_keep_s(baseline - 1.0).unwrap_or(f64::INFINITY);
         let best = outcome.curve.iter().fold(0.0, |best, point| point.1.max(best));
         let mut line = format!(

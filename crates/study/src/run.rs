@@ -8,6 +8,7 @@ use relaywood_task::baseline::Setup;
 use crate::leader::Leader;
 use crate::profile::Profile;
 use crate::station::Station;
+use crate::variant::Variant;
 
 const DOWN_S: std::ops::Range<f64> = 5.0..30.0;
 /// Each accuracy is measured this much later than the last, so early times are as exact as late.
@@ -33,9 +34,9 @@ impl Outcome {
 }
 
 /// Trains until `stop_s`, on a schedule planned for the profile's whole duration.
-pub fn run(setup: &Setup, profile: &Profile, whiten: bool, stop_s: f64) -> Outcome {
+pub fn run(setup: &Setup, profile: &Profile, variant: Variant, stop_s: f64) -> Outcome {
     let mut rng = StdRng::seed_from_u64(setup.seed);
-    let mut leader = Leader::new(setup, profile, whiten);
+    let mut leader = Leader::new(setup, profile, variant);
     let count = setup.task.shards.len();
     let mut stations: Vec<_> =
         (0..count).map(|at| Station::new(setup, profile, at, &mut rng)).collect();
@@ -53,7 +54,7 @@ pub fn run(setup: &Setup, profile: &Profile, whiten: bool, stop_s: f64) -> Outco
             } else if rng.random_bool(profile.crashes_per_s * round_s) {
                 station.stop_until(now_s + rng.random_range(DOWN_S), &leader);
             }
-            station.train_until(now_s - station.delay_s, &leader, profile);
+            station.train_until(now_s - station.delay_s, &leader);
             survey.merge(&Survey::of(station.sample(profile)));
         }
         if let Some(scale) = leader.scale {

@@ -7,6 +7,7 @@ use relaywood_task::{Dataset, Trainer};
 
 use crate::leader::Leader;
 use crate::profile::Profile;
+use crate::variant::{LocalSteps, LookAhead};
 
 /// Averaging more steps than this into one update changes little and takes long, so they are skipped.
 const MOST_STEPS_PER_SWEEP: f32 = 8.0;
@@ -17,6 +18,7 @@ pub struct Station<'a> {
     shard: &'a Dataset,
     trainer: Trainer,
     learners: Vec<Learner>,
+    local_steps: Vec<LocalSteps>,
     /// For each fragment, when the work in its last update ended.
     covered_s: Vec<f64>,
     /// The gradient of the step under way, if there is one.
@@ -38,6 +40,7 @@ impl<'a> Station<'a> {
             shard: &setup.task.shards[at],
             trainer: Trainer::new(setup.mlp, setup.batch, rng.random()),
             learners: Vec::new(),
+            local_steps: vec![LocalSteps::default(); profile.fragments],
             covered_s: vec![0.0; profile.fragments],
             gradient: None,
             due_s: 0.0,
@@ -56,61 +59,62 @@ impl<'a> Station<'a> {
     }
 
     /// Runs the trainer up to `time_s`. In lock-step it takes just one step.
-    pub fn train_until(&mut self, time_s: f64, leader: &Leader, profile: &Profile) {
-        if profile.lock_step {
+    pub fn train_until(&mut self, time_s: f64, leader: &Leader) {
+        if leader.profile.lock_step {
             self.due_s = time_s;
-            self.start_step(leader, profile);
+            self.start_step(leader);
             return self.finish_step(leader);
         }
         while self.due_s <= time_s {
             self.finish_step(leader);
-            self.start_step(leader, profile);
+            self.start_step(leader);
             self.due_s += self.step_s.max(leader.sweep_s / f64::from(MOST_STEPS_PER_SWEEP));
         }
     }
 
-    fn start_step(&mut self, leader: &Leader, profile: &Profile) {
-        let heard_s = self.due_s - self.delay_s;
-        let lands_s = self.due_s + self.delay_s;
+    fn start_step(&mut self, leader: &Leader) {
         let mut model = vec![0.0; leader.parameters()];
-        for (fragment, learner) in leader.fragments.iter().zip(&mut self.learners) {
-            let sealed = fragment.newest_by(heard_s - profile.commit_s);
-            let newest = if profile.early_sums { fragment.newest_by(heard_s) } else { sealed };
-            let heard: Vec<Heard> = (fragment.rounds.range(sealed + 1..newest + 1).zip(1..))
-                .map(|(round, sweeps_ahead)| Heard {
-                    sweeps_ahead,
-                    sum: &round.sum,
-                    unit: round.unit,
-                })
-                .collect();
-            let sealed = &fragment.rounds[sealed];
-            let sweeps = |time_s: f64| (time_s / leader.sweep_s) as f32;
-            let outlook = Outlook {
-                params: &sealed.params,
-                step: sealed.step,
-                heard: &heard,
-                lead_sweeps: if profile.lock_step {
-                    1.0
-                } else {
-                    sweeps(lands_s - sealed.at_s).ceil()
-                },
-                step_sweeps: if profile.lock_step { 0.0 } else { sweeps(self.step_s) },
-                sealed_sweeps: 0,
-                stations: 0,
-            };
-            let mut weights = vec![0.0; sealed.params.weights().len()];
-            learner.look_ahead(&outlook, &mut weights);
-            fragment.scatter(&weights, &mut model);
+        for (at, fragment) in leader.fragments.iter().enumerate() {
+            fragment.scatter(&self.look_ahead(leader, at), &mut model);
         }
         let mut gradient = vec![0.0; model.len()];
         self.loss = self.trainer.gradient(&model, self.shard, &mut gradient);
         self.gradient = Some(gradient);
     }
 
+    fn look_ahead(&mut self, leader: &Leader, at: usize) -> Vec<f32> {
+        let (profile, fragment) = (&leader.profile, &leader.fragments[at]);
+        let foresees = leader.variant.look_ahead == LookAhead::Full && !profile.lock_step;
+        let heard_s = self.due_s - self.delay_s;
+        let sealed = fragment.newest_by(heard_s - profile.commit_s);
+        let newest =
+            if profile.early_sums && foresees { fragment.newest_by(heard_s) } else { sealed };
+        let heard: Vec<Heard> = (fragment.rounds.range(sealed + 1..newest + 1).zip(1..))
+            .map(|(round, sweeps_ahead)| Heard { sweeps_ahead, sum: &round.sum, unit: round.unit })
+            .collect();
+        let sealed = &fragment.rounds[sealed];
+        let sweeps = |time_s: f64| if foresees { (time_s / leader.sweep_s) as f32 } else { 0.0 };
+        let outlook = Outlook {
+            params: &sealed.params,
+            step: sealed.step,
+            heard: &heard,
+            lead_sweeps: sweeps(self.due_s + self.delay_s - sealed.at_s).ceil(),
+            step_sweeps: sweeps(self.step_s),
+        };
+        let mut weights = vec![0.0; sealed.params.weights().len()];
+        self.learners[at].look_ahead(&outlook, &mut weights);
+        self.local_steps[at].shift(&leader.variant, &mut weights);
+        weights
+    }
+
     fn finish_step(&mut self, leader: &Leader) {
         let Some(gradient) = self.gradient.take() else { return };
-        for (fragment, learner) in leader.fragments.iter().zip(&mut self.learners) {
-            learner.add_gradient(&fragment.gather(&gradient));
+        for (at, fragment) in leader.fragments.iter().enumerate() {
+            let gradient = fragment.gather(&gradient);
+            self.learners[at].add_gradient(&gradient);
+            if leader.variant.local_rate > 0.0 {
+                self.local_steps[at].add(&gradient);
+            }
         }
         self.worked_s = self.due_s;
     }
@@ -125,6 +129,7 @@ impl<'a> Station<'a> {
             1.0
         };
         self.has_cut = true;
+        self.local_steps[fragment].restart();
         Some(learner.cut(mass as f32, scale, f32::INFINITY))
     }
 

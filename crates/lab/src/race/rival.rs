@@ -110,15 +110,8 @@ impl Station<'_> {
     fn step(&mut self, layout: &Layout, fragments: &[(Params, Step)], stations: u32) -> Sample {
         let (mut weights, mut part) = (vec![0.0; layout.parameters], Vec::new());
         for (id, (params, step)) in layout.fragment_ids().zip(fragments) {
-            let outlook = Outlook {
-                params,
-                step: *step,
-                heard: &[],
-                lead_sweeps: 1.0,
-                step_sweeps: 0.0,
-                sealed_sweeps: 0,
-                stations,
-            };
+            let outlook =
+                Outlook { params, step: *step, heard: &[], lead_sweeps: 1.0, step_sweeps: 0.0 };
             part.resize(layout.len(id), 0.0);
             self.learners[id.index()].look_ahead(&outlook, &mut part);
             layout.scatter(id, &part, &mut weights);
@@ -169,7 +162,6 @@ impl<'a> Run<'a> {
                 sync_rate: self.settings.sync_rate,
                 adam_rate: None,
                 grid: self.settings.grid,
-                link_bound: false,
                 lockstep: None,
             };
             let conditions = self.plan.conditions(timed, u64::from(number));

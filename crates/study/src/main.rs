@@ -39,6 +39,10 @@ struct Options {
     /// Stop early, without changing the plan.
     #[arg(long)]
     stop_s: Option<f64>,
+    /// Every station's delay to the leader, one way.
+    #[arg(long)]
+    delay_s: Option<f64>,
+    /// How many fragments take turns.
     #[arg(long)]
     fragments: Option<usize>,
     #[command(flatten)]
@@ -56,6 +60,7 @@ impl Options {
         let mut profile = self.profile.profile();
         profile.duration_s = self.duration_s.unwrap_or(profile.duration_s);
         profile.fragments = self.fragments.unwrap_or(profile.fragments);
+        profile.delay_s = self.delay_s.map_or(profile.delay_s, |delay_s| [delay_s; 2]);
         profile.early_sums &= !self.sealed_only;
         profile
     }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::accumulator::Accumulator;
 use crate::vector::{nearest, norm};
 use crate::whitener::Whitener;
 use crate::{Params, Step};
@@ -55,7 +56,7 @@ pub struct Outlook<'a> {
 /// One station's work on one fragment since its last update.
 #[derive(Clone, Debug)]
 pub struct Learner {
-    gradient_sum: Vec<f32>,
+    gradient_sum: Accumulator,
     steps: u32,
     rounding_error: Vec<i8>,
     norm: f32,
@@ -66,8 +67,19 @@ pub struct Learner {
 impl Learner {
     /// A learner for a fragment of `len` parameters.
     pub fn new(len: usize) -> Self {
-        let (gradient_sum, rounding_error) = (vec![0.0; len], vec![0; len]);
+        let (gradient_sum, rounding_error) = (Accumulator::Exact(vec![0.0; len]), vec![0; len]);
         Self { gradient_sum, steps: 0, rounding_error, norm: 0.0, seen: None }
+    }
+
+    /// A learner that takes three bytes a parameter, not five, and adds up less exactly.
+    pub fn compact(len: usize) -> Self {
+        let gradient_sum = Accumulator::Compact { bits: vec![0; len], dither: 0 };
+        Self { gradient_sum, rounding_error: vec![0; len], ..Self::new(0) }
+    }
+
+    /// Takes up a newer sealed state, and so lets go of the last one.
+    pub fn follow(&mut self, params: &Params, step: Step) {
+        self.seen = Some((Arc::clone(&params.weights), Arc::clone(&params.whitener), step));
     }
 
     /// Writes the weights at which the trainer should take its next gradient: where the model
@@ -76,7 +88,7 @@ impl Learner {
     /// A slow or distant station so looks further ahead than a quick or central one.
     pub fn look_ahead(&mut self, outlook: &Outlook, weights_out: &mut [f32]) {
         let Outlook { params, step, .. } = *outlook;
-        self.seen = Some((Arc::clone(&params.weights), Arc::clone(&params.whitener), step));
+        self.follow(params, step);
         let lead = outlook.lead_sweeps - 1.0 + outlook.step_sweeps;
         let horizon = |lead: f32| lead.max(0.0).min(MOST_LEAD * step.foresight) + step.foresight;
         let coast = horizon(lead);
@@ -106,9 +118,7 @@ impl Learner {
             self.norm = length;
         }
         self.steps += 1;
-        for (sum, g) in self.gradient_sum.iter_mut().zip(gradient) {
-            *sum += g;
-        }
+        self.gradient_sum.add(gradient);
     }
 
     /// Whether a gradient has come in since the last cut.
@@ -125,14 +135,15 @@ impl Learner {
     /// integers, times the grid, is at most `cap`.
     pub fn cut(&mut self, mass: f32, scale: Scale, cap: f32) -> Vec<i32> {
         let steps = std::mem::take(&mut self.steps).max(1) as f32;
-        self.penalise_and_whiten(steps);
-        let length = norm(&self.gradient_sum) as f32 / steps;
+        let mut sum = self.gradient_sum.take();
+        self.penalise_and_whiten(&mut sum, steps);
+        let length = norm(&sum) as f32 / steps;
         if length.is_finite() {
             self.norm += 0.5 * (length - self.norm);
         }
         let allowed = (scale.clip * mass).min(cap);
         let weight = mass.min(allowed / length);
-        let mut update = self.round(weight / steps / scale.grid);
+        let mut update = self.round(&sum, weight / steps / scale.grid);
         let rounded_length = norm(&update) * f64::from(scale.grid);
         if rounded_length > f64::from(cap) {
             // Rounding towards zero cannot lengthen the vector again.
@@ -142,21 +153,21 @@ impl Learner {
         update
     }
 
-    fn penalise_and_whiten(&mut self, steps: f32) {
+    fn penalise_and_whiten(&self, sum: &mut [f32], steps: f32) {
         let Some((weights, whitener, step)) = &self.seen else { return };
         for (strip, inputs) in whitener.strips() {
             let decay = steps * step.decay_per_input * inputs as f32;
-            let pairs = self.gradient_sum[strip.clone()].iter_mut().zip(&weights[strip]);
+            let pairs = sum[strip.clone()].iter_mut().zip(&weights[strip]);
             pairs.for_each(|(sum, w)| *sum += decay * w);
         }
-        whitener.apply(&mut self.gradient_sum);
+        whitener.apply(sum);
     }
 
-    /// Empties the sum into integers. What rounding drops goes into the next update.
-    fn round(&mut self, gain: f32) -> Vec<i32> {
-        let pending = self.gradient_sum.iter_mut().zip(&mut self.rounding_error);
+    /// Turns the sum into integers. What rounding drops goes into the next update.
+    fn round(&mut self, sum: &[f32], gain: f32) -> Vec<i32> {
+        let pending = sum.iter().zip(&mut self.rounding_error);
         let rounded = pending.map(|(sum, error)| {
-            let wanted = std::mem::take(sum) * gain + f32::from(*error) * ERROR_UNIT;
+            let wanted = sum * gain + f32::from(*error) * ERROR_UNIT;
             let rounded = nearest(wanted);
             *error = nearest((wanted - rounded as f32) * ERROR_UNIT.recip()) as i8;
             rounded

@@ -5,6 +5,7 @@
 //! - A [`Survey`] of the stations rides up the tree, and from it the leader picks every setting
 //!   with the functions in [`tune`].
 
+mod accumulator;
 mod learner;
 mod matrix;
 mod params;

@@ -12,6 +12,8 @@ use crate::vector::{flush, sum_pairs};
 
 /// Columns whitened together. The cost in time and memory grows in step with it.
 const BLOCK_COLUMNS: usize = 64;
+/// Only a large model has fragments this long. Its blocks are half as wide.
+const LONG_FRAGMENT: usize = 900_000;
 /// Added to every eigenvalue, as a share of their mean.
 const DAMPING: f32 = 0.1;
 /// A vector's entries move like those of a matrix whose entries have this variance.
@@ -170,13 +172,13 @@ fn packed_len(blocks: &[Block]) -> usize {
 fn blocks(shapes: &[f32], fragment_len: usize) -> Option<Vec<Block>> {
     let (shapes, []) = shapes.as_chunks::<2>() else { return None };
     let (mut blocks, mut start) = (Vec::new(), 0);
+    let widest = if fragment_len < LONG_FRAGMENT { BLOCK_COLUMNS } else { BLOCK_COLUMNS / 2 };
     for shape in shapes {
         let [rows, row_len] = shape.map(|size| size as usize);
         let len =
             rows.checked_mul(row_len).filter(|len| (1..=fragment_len - start).contains(len))?;
         // A few very long rows would need a covariance far larger than themselves.
-        let width =
-            if row_len > 1024 { BLOCK_COLUMNS.min(rows.div_ceil(4)) } else { BLOCK_COLUMNS };
+        let width = if row_len > 1024 { widest.min(rows.div_ceil(4)) } else { widest };
         let ranges = (0..row_len).step_by(width).map(|from| from..row_len.min(from + width));
         blocks.extend(ranges.map(|columns| Block { strip: start..start + len, row_len, columns }));
         start += len;

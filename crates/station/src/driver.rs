@@ -166,7 +166,14 @@ impl Driver {
                         node.handle_update(now, cut, base, values);
                     }
                 }
-                Output::Event(event) => self.events.push(event),
+                Output::Event(event) => {
+                    let layout = node.chain().layout();
+                    if let (Event::Stepped { round, .. }, true) = (&event, layout.is_large()) {
+                        let fragment = layout.fragment_of(*round);
+                        self.shared.work[fragment.index()].lock().follow(node, fragment);
+                    }
+                    self.events.push(event);
+                }
             }
         }
     }

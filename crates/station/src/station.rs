@@ -194,7 +194,7 @@ impl Station {
         let layout = genesis.settings.layout.clone();
         let shared = Arc::new(Shared {
             node: Mutex::new(restore_node(&mut config, id, &mut state)?),
-            work: layout.fragment_ids().map(|f| Mutex::new(Work::new(layout.len(f)))).collect(),
+            work: layout.fragment_ids().map(|f| Mutex::new(Work::new(&layout, f))).collect(),
             counts: Mutex::default(),
             traffic: Arc::default(),
             started: Instant::now(),

@@ -6,15 +6,13 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use relaywood_optim::{Learner, Sample};
-use relaywood_proto::{Cut, FragmentId, Layout, Round, View};
+use relaywood_proto::{Cut, FragmentId, Layout, Node, Round, View};
 
 use crate::station::Shared;
 use crate::{Error, Result};
 
 /// How much of a new measurement enters a running average.
 const SMOOTHING: f32 = 0.25;
-/// The parameters in the smallest large model.
-const LARGE: usize = 1 << 23;
 /// One thread cannot use all of the memory's bandwidth on a large gradient.
 const SUBMIT_THREADS: usize = 4;
 
@@ -26,8 +24,16 @@ pub(crate) struct Work {
 }
 
 impl Work {
-    pub fn new(len: usize) -> Work {
-        Work { learner: Learner::new(len), base: None }
+    pub fn new(layout: &Layout, fragment: FragmentId) -> Work {
+        let new = if layout.is_large() { Learner::compact } else { Learner::new };
+        Work { learner: new(layout.len(fragment)), base: None }
+    }
+
+    /// Lets go of a fragment's old state. Otherwise a trainer that pauses would keep a second model.
+    pub fn follow(&mut self, node: &Node, fragment: FragmentId) {
+        if let Some(params) = node.params(fragment) {
+            self.learner.follow(params, node.chain().books().marks[fragment.index()].step);
+        }
     }
 
     /// Turns the work, if there is any, into an update's base and values.
@@ -69,7 +75,7 @@ impl Trainer {
 
     /// Whether one pass over the model takes long enough to be worth avoiding.
     pub fn is_large(&self) -> bool {
-        self.layout.parameters >= LARGE
+        self.layout.is_large()
     }
 
     /// Writes the weights at which to take the next gradient. False means that part of the model has

@@ -1,0 +1,61 @@
+//! The running sum of a station's gradients.
+
+/// 2³² over the golden ratio. Its multiples are spread evenly, from one value or step to the next.
+const GOLDEN: u32 = 0x9e37_79b9;
+
+/// A sum in f32, or in half the memory.
+#[derive(Clone, Debug)]
+pub(crate) enum Accumulator {
+    Exact(Vec<f32>),
+    /// bf16, rounded up or down by a dither, so that small terms still count on average.
+    Compact {
+        bits: Vec<u16>,
+        dither: u32,
+    },
+}
+
+impl Accumulator {
+    pub(crate) fn add(&mut self, terms: &[f32]) {
+        match self {
+            Self::Exact(sums) => sums.iter_mut().zip(terms).for_each(|(sum, term)| *sum += term),
+            Self::Compact { bits, dither } => {
+                *dither = dither.wrapping_add(GOLDEN);
+                let mut dither = *dither;
+                for (bits, term) in bits.iter_mut().zip(terms) {
+                    dither = dither.wrapping_add(GOLDEN);
+                    let sum = (widen(*bits) + term).to_bits();
+                    *bits = (sum.wrapping_add(dither >> 16) >> 16) as u16;
+                }
+            }
+        }
+    }
+
+    /// Gives the sum, and starts a new one.
+    pub(crate) fn take(&mut self) -> Vec<f32> {
+        match self {
+            Self::Exact(sums) => sums.iter_mut().map(std::mem::take).collect(),
+            Self::Compact { bits, .. } => bits.iter_mut().map(std::mem::take).map(widen).collect(),
+        }
+    }
+}
+
+fn widen(bits: u16) -> f32 {
+    f32::from_bits(u32::from(bits) << 16)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_compact_sum_keeps_terms_that_plain_bf16_would_drop() {
+        let mut sum = Accumulator::Compact { bits: vec![0; 100], dither: 0 };
+        let terms: Vec<f32> = (0..100).map(|at| (at as f32 - 49.5) / 7.0).collect();
+        // Rounding to the nearest would stop at about 256 terms.
+        (0..1000).for_each(|_| sum.add(&terms));
+        for (sum, term) in sum.take().iter().zip(&terms) {
+            assert!((sum / term / 1000.0 - 1.0).abs() < 0.02, "{sum} for 1000 of {term}");
+        }
+        assert_eq!(sum.take(), [0.0; 100]);
+    }
+}

@@ -137,7 +137,8 @@ impl Outbox {
     }
 
     pub fn handle_synced(&mut self, ticket: Ticket, effects: &mut Effects) {
-        let mut newest = self.waiting.iter_mut().rev().take(MAX_UNSYNCED);
+        // A step in lock-step logs every fragment at once, so any number may be unsynced.
+        let mut newest = self.waiting.iter_mut().rev();
         if let Some((update, state)) = newest.find(|(_, state)| *state == State::Unsynced(ticket)) {
             *state = State::Ready;
             effects.event(Event::Accepted(update.clone()));

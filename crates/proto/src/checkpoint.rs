@@ -99,8 +99,6 @@ impl Checkpoints {
             return;
         }
         self.next_at = now + SECOND;
-        let sweep = chain.head().map_or(0, |seal| Micros::from(seal.period_us))
-            * Micros::from(chain.layout().fragments);
         for (&file, (saved, due)) in &mut self.files {
             if now < *due || self.in_flight.values().any(|(writing, _)| *writing == file) {
                 continue;
@@ -112,7 +110,7 @@ impl Checkpoints {
                 (File::Fragment(id), _) => {
                     let changed = |fragment: &&Fragment| Some(fragment.round) != *saved;
                     let Some(fragment) = replica.get(id).filter(changed) else { continue };
-                    *due = now + INTERVAL.max(sweep);
+                    *due = now + INTERVAL;
                     let header = Bytes::from(encode(&fragment.round));
                     (fragment.round, [vec![header], fragment.tensors()].concat())
                 }

@@ -95,7 +95,7 @@ impl Guest {
         // A guest that is told to aim beyond the horizon sends no parcel that could correct the figure.
         let parcel = self.ping_delays.quantile(0.5)? + extra.min(8 * ours.period);
         let delay = self.ping_delays.allowance()?.max(parcel);
-        Some(Schedule { at: ours.at - delay - MARGIN, ..ours })
+        Some(Schedule { at: ours.at - delay - MARGIN - layout.busy_time(), ..ours })
     }
 }
 

@@ -6,9 +6,13 @@ use std::sync::Arc;
 use relaywood_optim::{Strip, deal};
 use serde::{Deserialize, Serialize};
 
-use crate::{FragmentId, Round};
+use crate::{FragmentId, Micros, Round};
 
 const MAX_FRAGMENT_LEN: usize = 1 << 20;
+/// The parameters in the smallest large model.
+const LARGE: usize = 1 << 23;
+/// A slow core codes, adds, hashes and steps this many parameters in a microsecond.
+const WORKED_PER_US: usize = 4;
 /// What one parameter of a sealed sum is assumed to take before any has been measured.
 pub(crate) const NOMINAL_BITS: f32 = 5.0;
 
@@ -70,6 +74,18 @@ impl Layout {
     /// The `[outputs, inputs]` of the model's tensors.
     pub fn shapes(&self) -> &[[usize; 2]] {
         &self.shapes
+    }
+
+    /// Whether memory, and passes over the whole model, are worth saving.
+    pub fn is_large(&self) -> bool {
+        self.parameters >= LARGE
+    }
+
+    /// How long one round's arithmetic may keep a healthy station from answering. A large model's
+    /// sweep is so long that allowing for this costs nothing, and a missed round costs a sweep.
+    pub(crate) fn busy_time(&self) -> Micros {
+        let each = self.parameters / self.fragments as usize;
+        if self.is_large() { (each / WORKED_PER_US) as Micros } else { 0 }
     }
 
     /// Every fragment.

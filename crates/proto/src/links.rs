@@ -69,12 +69,17 @@ struct Peer {
     answer: Option<Answer>,
 }
 
-#[derive(Default)]
 pub(crate) struct Links {
     peers: BTreeMap<StationId, Peer>,
+    /// How long a healthy peer may be too busy to answer.
+    busy_time: Micros,
 }
 
 impl Links {
+    pub fn new(busy_time: Micros) -> Links {
+        Links { peers: BTreeMap::new(), busy_time }
+    }
+
     /// Asks for a connection, pinged every `beat`. The wish must be renewed before each `advance`.
     pub fn want(&mut self, now: Micros, id: StationId, beat: Micros) {
         let peer = self.peers.entry(id).or_insert_with(|| Peer {
@@ -191,7 +196,7 @@ impl Links {
     /// When the oldest unanswered ping starts to look late, and when it amounts to silence.
     pub fn overdue_at(&self, id: StationId) -> Option<(Micros, Micros)> {
         let peer = self.peers.get(&id)?;
-        let silent_at = peer.unanswered.front()? + peer.patience;
+        let silent_at = peer.unanswered.front()? + peer.patience + self.busy_time;
         Some((silent_at - SLACK / 2, silent_at))
     }
 

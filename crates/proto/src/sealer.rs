@@ -29,6 +29,8 @@ pub(crate) const FIRST_PERIOD: Micros = 100 * MS;
 const MIN_PERIOD: Micros = 20 * MS;
 /// The share of the busiest link that sealed sums may take. The rest is for catching up.
 const LINK_SHARE: f32 = 2.0 / 3.0;
+/// A large model's rounds are long and even, so they need less room for bursts.
+const LARGE_LINK_SHARE: f32 = 0.75;
 /// Rounds shorter than this share of the loop would add traffic, and hardly shorten the loop.
 const ROUNDS_PER_LOOP: Micros = 24;
 
@@ -338,7 +340,8 @@ impl Sealer {
         let (survey, settings) = (&desk.report.survey, desk.settings);
         let fragments = settings.layout.fragments as f32;
         let for_learning = micros(tune::sweep_s(survey) / fragments);
-        let for_links = (self.round_bytes * 8.0 / desk.bottleneck_mbit / LINK_SHARE) as Micros;
+        let share = if settings.layout.is_large() { LARGE_LINK_SHARE } else { LINK_SHARE };
+        let for_links = (self.round_bytes * 8.0 / desk.bottleneck_mbit / share) as Micros;
         let for_window = micros(survey.loop_s(0.9)) / ROUNDS_PER_LOOP;
         // A bound that the user set in sweeps must not catch stations for being slow.
         let lag_s = survey.step_s(0.98) + survey.loop_s(0.9);

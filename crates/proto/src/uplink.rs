@@ -359,7 +359,8 @@ impl Uplink {
         let settling = (SECOND + 4 * round_trip) << self.trailing_moves.min(6);
         // Seals that queue on our own edge would queue on any other.
         let queued = links.answer(parent.station)?.lead.max(0);
-        let usual = 2 + (2 * round_trip + 200 * MS) / situation.period;
+        let busy_time = situation.chain.layout().busy_time();
+        let usual = 2 + (2 * round_trip + 200 * MS + 4 * busy_time) / situation.period;
         (now - parent.since > settling).then_some(queued + usual)
     }
 }

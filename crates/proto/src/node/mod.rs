@@ -214,7 +214,7 @@ impl Node {
             usual_entries: 0,
             schedule: None,
             barrier: Barrier::default(),
-            links: Links::default(),
+            links: Links::new(layout.busy_time()),
             uplink: Uplink::new(me, plan.choices(chain.roster(), me)),
             strain: Strain::default(),
             children: Children::default(),

@@ -92,6 +92,7 @@ pub(super) struct Cadence {
     /// The latest update's write, and when its cut was due.
     logging: Option<(Ticket, Micros)>,
     logging_times: Recent,
+    margin: Micros,
     /// From a round's close here to its seal's arrival.
     loops: Recent,
     /// The offers in a row that have missed their rounds, and when the first did.
@@ -107,6 +108,7 @@ impl Cadence {
             updated_at: vec![None; layout.fragments as usize],
             logging: None,
             logging_times: Recent::default(),
+            margin: 2 * MS + layout.busy_time(),
             loops: Recent::default(),
             misses: None,
         }
@@ -120,7 +122,7 @@ impl Cadence {
 
     /// How long before a round closes its update is cut, so that it is just durable by then.
     fn lead(&self) -> Micros {
-        self.logging_times.allowance().unwrap_or(10 * MS).min(10 * SECOND) + 2 * MS
+        self.logging_times.allowance().unwrap_or(10 * MS).min(10 * SECOND) + self.margin
     }
 
     /// From a cut to its seal's arrival, or zero if that is not known yet.

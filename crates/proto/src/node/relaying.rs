@@ -177,8 +177,9 @@ impl Node {
 
     fn send_outward(&mut self) {
         let (relaying, children) = (self.genesis.settings.relaying, self.children.iter().count());
-        let Some(schedule) = self.schedule().filter(|_| children > 0 && relaying != Relaying::Once)
-        else {
+        // A large model's seal follows within a small part of a sweep, and is coded once for all.
+        let is_of_use = relaying != Relaying::Once && !self.chain.layout().is_large();
+        let Some(schedule) = self.schedule().filter(|_| children > 0 && is_of_use) else {
             return;
         };
         let last_closed = match self.sealer() {

@@ -149,7 +149,10 @@ impl Node {
         if self.uplink.parent().is_some_and(|parent| parent.station == peer) {
             self.schedule = pulse.schedule.or(self.schedule);
             if self.replica.is_whole(&self.chain) {
-                self.strain.note_pulse(self.now, pulse.round, self.chain.round(), self.period());
+                // Seals that wait for our arithmetic say nothing of the link.
+                let excused = (8 * self.chain.layout().busy_time() / self.period()) as u64;
+                let ours = self.chain.round() + excused;
+                self.strain.note_pulse(self.now, pulse.round, ours, self.period());
             }
             if let (Some(asked_at), Some((horizon, age))) = (pulse.echo, pulse.horizon) {
                 self.fence.hear(horizon, asked_at - age);

@@ -55,5 +55,7 @@ class Status:
     waiting: int
     sent_bytes: int
     received_bytes: int
+    #: The address of its live page.
+    page: str | None
     #: Why it cannot join the run or write to its disk, while that lasts.
     trouble: str | None

@@ -16,6 +16,7 @@ from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 
+from safetensors import SafetensorError
 from torch import Tensor
 
 from . import _native
@@ -96,8 +97,11 @@ class Station:
     def _save_buffers(self) -> None:
         """For the next start, and for `relaywood export`."""
         self._saved_s = time.monotonic()
-        if buffers := self._model.buffers():
-            save_tensors(buffers, self._buffers, None)
+        try:
+            if buffers := self._model.buffers():
+                save_tensors(buffers, self._buffers, None)
+        except (OSError, SafetensorError) as error:
+            log.warning("cannot save the buffers in %s: %s", self._buffers, error)
 
     def _wait(self, what: str, done: Callable[[], bool], timeout_s: float = math.inf) -> None:
         """Polls from Python, so that signals are handled meanwhile."""
@@ -143,10 +147,8 @@ class Station:
         atexit.unregister(self.close)
         if self._helper:
             self._helper.shutdown()
-        try:
-            self._save_buffers()
-        finally:
-            self._native.stop()
+        self._native.stop()
+        self._save_buffers()
 
 
 def _exit_on_sigterm() -> None:

@@ -65,6 +65,14 @@ def test_a_gradient_that_is_not_finite_is_left_out(start):
     assert optimizer.status().steps == 0
 
 
+def test_buffers_that_cannot_be_saved_do_not_stop_training(start, tmp_path, monkeypatch, caplog):
+    [(model, optimizer)] = start(build)
+    (tmp_path / "station-0/buffers.safetensors.new").mkdir()
+    monkeypatch.setattr("relaywood._station.SAVE_S", 0)
+    step(model, optimizer)
+    assert "cannot save the buffers" in caplog.text
+
+
 def test_a_scheduler_is_told_that_it_does_nothing(start):
     [(model, optimizer)] = start(build)
     scheduler = torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.5)

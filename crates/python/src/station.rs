@@ -120,6 +120,7 @@ impl Station {
             "waiting": status.node.waiting,
             "sent_bytes": status.sent_bytes,
             "received_bytes": status.received_bytes,
+            "page": self.station.monitor_url(),
             "trouble": status.trouble.or(status.join_failure),
         });
         Ok(fields.to_string())

@@ -63,9 +63,10 @@ pub(crate) struct Child {
     in_step: bool,
 }
 
-#[derive(Default)]
 pub(crate) struct Children {
     pub guests: BTreeMap<StationId, Guest>,
+    /// How long a healthy child may be too busy to ping.
+    busy_time: Micros,
 }
 
 impl Guest {
@@ -170,6 +171,10 @@ impl Child {
 }
 
 impl Children {
+    pub fn new(busy_time: Micros) -> Children {
+        Children { guests: BTreeMap::new(), busy_time }
+    }
+
     /// The child at the far end of this edge, if the edge is still the current one.
     pub fn on_edge(&mut self, id: StationId, edge: EdgeId) -> Option<&mut Child> {
         self.get_mut(id).filter(|child| child.edge == edge)
@@ -191,7 +196,7 @@ impl Children {
     pub fn present(&self, now: Micros) -> impl Iterator<Item = (StationId, &Child)> {
         self.iter().filter(move |(id, _)| {
             let Guest { heard_at, pinged, .. } = self.guests[id];
-            now - heard_at < ABSENT.max(3 * pinged.map_or(0, |(_, gap)| gap))
+            now - heard_at < ABSENT.max(3 * pinged.map_or(0, |(_, gap)| gap)) + self.busy_time
         })
     }
 

@@ -4,7 +4,7 @@ use relaywood_optim::{Conditions, Params, tune};
 use serde::{Deserialize, Serialize};
 
 use crate::council::seats;
-use crate::{Digest, Layout, PublicKey, Roster, StationId};
+use crate::{Digest, Layout, Micros, PublicKey, Roster, StationId};
 
 /// When a station passes on sums that are not sealed yet.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -81,6 +81,13 @@ pub struct Settings {
 }
 
 impl Settings {
+    /// How long a healthy station may be too busy to answer. In lock-step it works through a whole
+    /// sweep at once.
+    pub(crate) fn busy_time(&self) -> Micros {
+        let rounds = if self.lockstep.is_some() { self.layout.fragments } else { 1 };
+        self.layout.busy_time() * Micros::from(rounds)
+    }
+
     /// The defaults for a model that starts at `weights`. See [`Layout::new`] for the `shapes`.
     pub fn new(
         weights: &[f32],

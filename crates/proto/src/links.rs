@@ -126,7 +126,7 @@ impl Links {
             wanted
         });
         for (&id, peer) in &mut self.peers {
-            if peer.give_up_at().is_some_and(|at| effects.is_due(now, at)) {
+            if peer.give_up_at().is_some_and(|at| effects.is_due(now, at + self.busy_time)) {
                 effects.hang_up(Link::Out(id));
                 peer.close(now);
             }

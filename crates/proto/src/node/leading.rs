@@ -85,7 +85,7 @@ impl Node {
                     seats: &seats,
                     reached,
                     durable,
-                    round_trip: round_trip + self.chain.layout().busy_time(),
+                    round_trip: round_trip + self.genesis.settings.busy_time(),
                     relying: &relying,
                     resting,
                 },

@@ -76,6 +76,9 @@ pub struct Settings {
     pub relaying: Relaying,
     /// If set, every step waits for every live station.
     pub lockstep: Option<Lockstep>,
+    /// Whether a station whose heavy updates never let up is quarantined. A loss that has no minimum
+    /// looks like that attack.
+    pub scrutiny: bool,
     /// The key that may give [orders](crate::Order).
     pub operator: Option<PublicKey>,
 }
@@ -114,6 +117,7 @@ impl Settings {
             min_diameter: 0,
             relaying: Relaying::default(),
             lockstep: None,
+            scrutiny: true,
             operator: None,
         }
     }

@@ -194,7 +194,9 @@ impl Scenario {
     pub(crate) fn genesis(&self) -> Genesis {
         let present = |id: StationId| self.machines[id.index()].joins_at == 0;
         let operator = self.operator.as_ref().map(|_| OPERATOR.public());
-        let settings = Settings { operator, ..self.settings.clone() };
+        // Greedy trainers make the very attack that scrutiny catches, to test the bound behind it.
+        let scrutiny = !self.greedy;
+        let settings = Settings { operator, scrutiny, ..self.settings.clone() };
         let roster = roster(&self.machines);
         Genesis::new(format!("seed {}", self.seed), settings, roster, &self.weights(), present)
     }

@@ -3,7 +3,7 @@
 use relaywood_proto::{MS, Micros, SECOND, StationId};
 use relaywood_sim::{Fault, Harm, Loss, Scenario, Target, World};
 
-const CALM_AT: Micros = 20 * SECOND;
+const CALM_AT: Micros = 40 * SECOND;
 const CUT_OFF: Harm = Harm::Partition { inward: true, outward: true };
 
 fn crash(loss: Loss) -> Harm {

@@ -80,7 +80,8 @@ impl Node {
         let is_own = matches!(*sum.manifest, [entry] if entry.id.origin == child);
         let (layout, period) = (self.chain.layout(), self.period());
         let fragment = layout.fragment_of(round);
-        let Some(sealed) = self.replica.get(fragment).filter(|_| is_own) else { return };
+        let is_studied = is_own && self.genesis.settings.scrutiny;
+        let Some(sealed) = self.replica.get(fragment).filter(|_| is_studied) else { return };
         let offer = Offer {
             fragment: fragment.0,
             sweep: layout.age(Round(0), round).into(),

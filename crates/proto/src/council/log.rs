@@ -107,7 +107,7 @@ impl Log {
     /// Takes in Raft's changes, and returns the records that must be durable before they are acted on.
     /// Any first few of the records make a valid log.
     pub fn update(&mut self, hard: Option<&HardState>, entries: &[eraftpb::Entry]) -> Vec<Bytes> {
-        let mut records = Vec::new();
+        let (mut records, committed) = (Vec::new(), self.hard.commit);
         if let Some(hard) = hard {
             if (hard.term, hard.vote) != (self.hard.term, self.hard.vote) {
                 records.push(record(Record::Vote { term: hard.term, vote: hard.vote }));
@@ -118,7 +118,9 @@ impl Log {
             records.push(record(Record::Entry(entry.clone())));
             self.push(entry);
         }
-        if !records.is_empty() {
+        // Other commits can be learnt again, but this kind says who may be asked.
+        let mut passed = (committed..self.hard.commit).filter_map(|index| self.get(index + 1));
+        if !records.is_empty() || passed.any(|entry| matches!(entry.purpose, Purpose::Seat(_))) {
             records.push(record(Record::Commit(self.hard.commit)));
         }
         records

@@ -81,8 +81,11 @@ impl Diary {
         None
     }
 
-    pub fn read_worst(&mut self) -> Timing {
+    /// An update that is still waiting counts too, or a station that is stuck would look its best.
+    pub fn read_worst(&mut self, now: Micros) -> Timing {
         self.worst_is_read = true;
-        self.worst
+        let oldest = self.stopwatch.0.values().next();
+        let waited_ms = oldest.map_or(0, |(accepted_at, _)| millis(now - accepted_at));
+        Timing { delivery_ms: self.worst.delivery_ms.max(waited_ms), ..self.worst }
     }
 }

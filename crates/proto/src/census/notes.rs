@@ -66,7 +66,8 @@ pub struct Vitals {
     pub waiting: u32,
     /// The greatest age, in sweeps, of its updates that were sealed lately.
     pub staleness: u32,
-    /// The longest that one of them took, from its acceptance to its seal's arrival back there.
+    /// The longest that one of them took, from its acceptance to its seal's arrival back there, or
+    /// that one has been waiting.
     pub delivery_ms: u32,
     /// The time that its trainer takes for a step.
     pub step_ms: u32,

@@ -101,7 +101,8 @@ impl Node {
     }
 
     fn measure_vitals(&mut self) -> Vitals {
-        let (worst, fragments) = (self.census.diary.read_worst(), self.chain.layout().fragments);
+        let (worst, fragments) =
+            (self.census.diary.read_worst(self.now), self.chain.layout().fragments);
         let open = self.schedule().map(|schedule| schedule.first_open(self.now));
         let lag_rounds = open.map_or(0, |open| open.since(self.chain.round() + 1));
         let narrow = |count: u64| u32::try_from(count).unwrap_or(u32::MAX);
@@ -123,10 +124,12 @@ impl Node {
     fn own_condition(&self, vitals: &Vitals) -> Condition {
         let fragments = self.chain.layout().fragments;
         let bound = self.chain.latest_terms().map_or(u32::MAX, |terms| terms.staleness_bound);
+        let sweep = self.period() * Micros::from(fragments);
         let usual_ms = self.bulletins().next_back().map_or(0, |(_, all)| all.delivery_ms[0]);
-        let straggles = usual_ms > 0 && vitals.delivery_ms / 3 > usual_ms.max(millis(SECOND) / 3);
+        let straggles =
+            usual_ms > 0 && vitals.delivery_ms / 3 > usual_ms.max(millis(sweep.max(SECOND / 3)));
         let step = micros(self.sample.step_s.clamp(0.0, 86_400.0));
-        let patience = 3 * (step + self.period() * Micros::from(fragments)) + 2 * SECOND;
+        let patience = 3 * (step + sweep) + 2 * SECOND;
         if !self.path().1 {
             Condition::CutOff
         } else if !self.replica.is_whole(&self.chain) {

@@ -2,7 +2,7 @@
 
 import { duration, svg } from "./common.js";
 
-const MARGIN = { left: 54, right: 54, top: 8, bottom: 20 };
+const MARGIN = { left: 54, right: 62, top: 8, bottom: 20 };
 const TIME_STEPS = [1, 2, 5, 10, 15, 30, 60, 120, 300, 600, 1800, 3600, 10800, 21600, 43200, 86400];
 
 function roundStep(least) {

@@ -116,7 +116,7 @@ impl Links {
         &mut self,
         now: Micros,
         effects: &mut Effects,
-        mut tie: Option<(StationId, (EdgeId, Report))>,
+        mut tie: Option<(StationId, (EdgeId, Box<Report>))>,
     ) {
         self.peers.retain(|id, peer| {
             let wanted = now - peer.wanted_at < LINGER;

@@ -141,7 +141,7 @@ pub struct Ping {
     /// The sender's clock.
     pub sent_at: Micros,
     /// From a child: its edge and its report. A ping without them ends any edge.
-    pub tie: Option<(EdgeId, Report)>,
+    pub tie: Option<(EdgeId, Box<Report>)>,
 }
 
 /// What a branch tells the leader. Reports are merged on the way, so their size hardly grows.

@@ -109,7 +109,7 @@ impl Node {
                     self.links.ping_soon(parent.station);
                 }
                 child.report = if trusted {
-                    report
+                    *report
                 } else if report.survey.stations() <= 1 {
                     let needs_period = report.needs_period.min(LEAF_MAY_ASK);
                     let waiting = report.waiting && !self.chain.is_quarantined(peer);
@@ -215,7 +215,7 @@ impl Node {
         }
         let parent = self.uplink.parent();
         let due = parent.filter(|parent| self.links.ping_is_due(self.now, parent.station));
-        let tie = due.map(|parent| (parent.station, (parent.edge, self.report())));
+        let tie = due.map(|parent| (parent.station, (parent.edge, Box::new(self.report()))));
         self.links.advance(self.now, &mut self.effects, tie);
         if let Some(parent) = due {
             self.send_census_inward(parent.station);

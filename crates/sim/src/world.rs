@@ -78,6 +78,11 @@ impl World {
         self.watcher = Some(Box::new(watcher));
     }
 
+    /// From now on, every disk takes up to this long to sync.
+    pub fn set_sync(&mut self, longest: Micros) {
+        self.scenario.sync = longest;
+    }
+
     /// The true time.
     pub fn now(&self) -> Micros {
         self.agenda.now()

@@ -107,3 +107,21 @@ fn a_dead_member_is_replaced_and_its_successor_counts() {
     assert!(world.record().round() > round, "two of the three founders took the council with them");
     world.run().unwrap();
 }
+
+/// A leader with a slow disk makes way. That must not go on for ever when nobody's is any better.
+#[test]
+fn rounds_are_still_sealed_when_every_disk_takes_seconds_to_sync() {
+    for seed in 0..20 {
+        let mut scenario = Scenario { seed, calm_at: 200 * SECOND, ..Scenario::quiet(7, 1) };
+        scenario.settings.council_size = Some(7);
+        let mut world = World::new(scenario);
+        world.run_until(5 * SECOND).unwrap();
+        world.set_sync(6 * SECOND);
+        for until_s in (15..=125).step_by(10) {
+            let before = world.record().round();
+            world.run_until(until_s * SECOND).unwrap();
+            let sealed = world.record().round() > before;
+            assert!(sealed, "seed {seed}: no seal in the 10 s before {until_s} s");
+        }
+    }
+}

@@ -58,6 +58,9 @@ struct Unsynced {
     ticket: Option<Ticket>,
     since: Micros,
     number: u64,
+    /// The log's last index at the time, and how long the other members took to commit that far.
+    index: u64,
+    others_took: Option<Micros>,
     messages: Vec<eraftpb::Message>,
 }
 
@@ -69,6 +72,8 @@ pub(crate) struct Council {
     office: Option<Office>,
     unsynced: VecDeque<Unsynced>,
     sync_times: Recent,
+    /// How long the latest write took.
+    latest_sync: Micros,
     sync_timed_at: Micros,
     /// A leader's snapshot. It is taken once our own checkpoints cover it.
     offered: Option<(StationId, RaftMessage)>,
@@ -133,6 +138,7 @@ impl Council {
             office: None,
             unsynced: VecDeque::new(),
             sync_times: Recent::default(),
+            latest_sync: 0,
             sync_timed_at: now,
             offered: None,
             delivered,
@@ -225,6 +231,7 @@ impl Council {
     pub fn handle_synced(&mut self, now: Micros, ticket: Ticket) {
         if let Some(batch) = self.unsynced.iter_mut().find(|batch| batch.ticket == Some(ticket)) {
             batch.ticket = None;
+            self.latest_sync = now - batch.since;
             // One stall holds up many writes, and must not fill the record by itself.
             if batch.since >= self.sync_timed_at {
                 self.sync_times.push(now, now - batch.since);
@@ -312,7 +319,8 @@ impl Council {
         let sync = self.sync_times.quantile(0.4).unwrap_or(0).min(SECOND);
         let measured = 2 * around.round_trip + 3 * sync + 50 * MS;
         // If elections keep failing, something is slower than was measured.
-        let struggle = self.leaderless_since.map_or(0, |since| (now - since) / 4).min(SECOND);
+        let struggle = self.leaderless_since.map_or(0, |since| (now - since) / 4);
+        let struggle = struggle.min(SECOND.max(3 * self.latest_sync));
         measured.max(MIN_TIMEOUT).max(struggle)
     }
 
@@ -368,8 +376,7 @@ impl Council {
         if effects.is_due(now, self.ticked_at + tick) {
             self.ticked_at = now;
             effects.is_due(now, now + tick);
-            let disk_is_stuck =
-                self.unsynced.front().is_some_and(|batch| now - batch.since > 8 * timeout);
+            let disk_is_stuck = self.disk_is_stuck(now, timeout);
             let needed = self.leaderless_since.is_some_and(|since| now - since > 8 * timeout);
             let fit = self.is_voting()
                 && !disk_is_stuck
@@ -393,6 +400,20 @@ impl Council {
             raft.set_randomized_election_timeout(if stands { turn } else { usize::MAX - 1 });
             self.raft.tick();
         }
+    }
+
+    /// Whether this member should leave the lead to another. A leader does so only if the others' disks
+    /// are much faster than its own: when all are slow, an election would only add to the delay.
+    fn disk_is_stuck(&mut self, now: Micros, timeout: Micros) -> bool {
+        let committed = self.raft.raft.raft_log.committed;
+        for batch in self.unsynced.iter_mut().take_while(|batch| batch.index <= committed) {
+            batch.others_took.get_or_insert(now - batch.since);
+        }
+        let leads = self.leading_term().is_some();
+        self.unsynced.front().is_some_and(|batch| {
+            let usual = if leads { batch.others_took } else { Some(0) };
+            usual.is_some_and(|usual| now - batch.since > 8 * timeout.max(usual))
+        })
     }
 
     fn take_ready(&mut self, now: Micros, effects: &mut Effects) {
@@ -423,6 +444,8 @@ impl Council {
                 ticket,
                 since: now,
                 number: ready.number(),
+                index: self.raft.raft.raft_log.last_index(),
+                others_took: None,
                 messages,
             }),
         }

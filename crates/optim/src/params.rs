@@ -110,6 +110,16 @@ impl Params {
         })
     }
 
+    /// How far [`Self::stepped`] would move the weights.
+    pub fn stride(&self, step: &Step, sum: &[i32], unit: f32) -> f32 {
+        let moves = self
+            .velocity
+            .iter()
+            .zip(sum)
+            .map(|(v, &s)| step.momentum * v + step.rate * unit * s as f32);
+        moves.map(|by| f64::from(by).powi(2)).sum::<f64>().sqrt() as f32
+    }
+
     /// The state after a round whose mean update is `sum × unit`. An empty `sum` stands for zeros.
     pub fn stepped(&self, step: &Step, sum: &[i32], unit: f32) -> Self {
         let gain = step.rate * unit;

@@ -107,8 +107,9 @@ impl Settings {
             sync_rate,
             adam_rate: None,
             planned_s,
-            // Far more than an honest round needs, and far less than would erase the model.
-            norm_bound: (norm / 4.0).max(1.0),
+            // A sealed step gets a quarter of this: far more than an honest round needs, and far less
+            // than would erase the model.
+            norm_bound: norm.max(4.0),
             staleness_bound: None,
             refuse_after: None,
             grid: None,

@@ -16,6 +16,7 @@
 //! | `guard` | budgets, offences and quarantine |
 //! | `census` | how every station is doing, for operators |
 
+mod bound;
 mod census;
 mod chain;
 mod checkpoint;
@@ -48,6 +49,7 @@ mod uplink;
 mod vector;
 mod view;
 
+pub use bound::bounded;
 pub use census::{
     Bulletin, CensusMessage, Condition, Curve, Percentiles, Repair, Stopwatch, Timing, Vitals,
 };
@@ -70,7 +72,6 @@ pub use plan::{Choice, Plan};
 pub use roster::{Roster, Station, Trust};
 pub use schedule::Schedule;
 pub use seal::{Amendment, Seal};
-pub use sealer::bounded;
 pub use update::{Entry, Terms, Update, Verdict};
 pub use vector::{Packed, Vector};
 pub use view::View;

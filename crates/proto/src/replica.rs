@@ -10,12 +10,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use relaywood_optim::Params;
 
+use crate::bound;
 use crate::{Chain, Digest, FragmentId, Layout, Packed, Rejection, Round, Seal, Vector};
 
 /// The least memory given to recent seals. A large model gets a byte for each parameter.
 const RECENT_BYTES: usize = 4 << 20;
-/// Rounding in the leader's arithmetic may not make an honest round look too large.
-const TOLERANCE: f64 = 1.0 + 1e-4;
 
 /// One fragment's state after one of its rounds.
 #[derive(Clone)]
@@ -49,18 +48,6 @@ impl Fragment {
             Some(step) => Fragment::new(seal.round, self.params.stepped(step, &sum.0, seal.unit())),
             None => Fragment { round: seal.round, ..self.clone() },
         }
-    }
-
-    /// The L2 distance between two states' weights.
-    pub fn distance(&self, other: &Fragment) -> f32 {
-        let chunks = self.params.weights().chunks(8).zip(other.params.weights().chunks(8));
-        let mut lanes = [0.0f32; 8];
-        for (ours, theirs) in chunks {
-            for ((lane, a), b) in lanes.iter_mut().zip(ours).zip(theirs) {
-                *lane += (a - b) * (a - b);
-            }
-        }
-        lanes.iter().sum::<f32>().sqrt()
     }
 }
 
@@ -148,20 +135,14 @@ impl Replica {
     /// Takes the step of a round that is awaited, and returns how far the weights moved. If anything
     /// fails to match the seal, or the step is over the norm bound, nothing changes.
     pub fn step(&mut self, seal: &Seal, sum: &Vector) -> Result<f32, Rejection> {
-        if let Some(step) = &seal.step {
-            let norm = f64::from(step.reach()) * f64::from(seal.unit()) * sum.norm();
-            let limit = f64::from(self.norm_bound);
-            if !step.is_sane() || norm.is_nan() || norm.abs() > limit * TOLERANCE {
-                return Err(Rejection::TooLarge { norm, limit });
-            }
-        }
+        bound::check_reach(seal, sum, self.norm_bound)?;
         let id = self.layout.fragment_of(seal.round);
         let before = self.get(id).ok_or(Rejection::Mismatch("any state held here"))?;
         let after = before.stepped(seal, sum);
         if after.digest != seal.state {
             return Err(Rejection::Mismatch("the seal's digest of the state"));
         }
-        let moved = after.distance(before);
+        let moved = bound::check_move(&before.params, &after.params, self.norm_bound)?;
         self.set(id, Some(after));
         Ok(moved)
     }

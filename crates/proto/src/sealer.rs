@@ -6,9 +6,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use relaywood_optim::{Conditions, Step, tune};
+use relaywood_optim::{Conditions, tune};
 use serde::{Deserialize, Serialize};
 
+use crate::bound::bounded;
 use crate::ids::{micros, seconds};
 use crate::layout::NOMINAL_BITS;
 use crate::relay::{Open, Sum};
@@ -218,7 +219,12 @@ impl Sealer {
                 manifest.iter().filter(|entry| entry.verdict == Verdict::Full).count() as u32;
             let gathered = tune::Gathered { sum: &vector.0, unit: seal.unit(), updates };
             let step = tune::step(&conditions, &previous, &before.params, gathered);
-            seal.step = Some(bounded(step, seal.unit(), &vector, desk.settings.norm_bound));
+            seal.step = Some(bounded(
+                step,
+                &before.params,
+                (&vector, seal.unit()),
+                desk.settings.norm_bound,
+            ));
         }
 
         let after = before.stepped(&seal, &vector);
@@ -360,13 +366,4 @@ impl Sealer {
             .clamp(chosen, chosen.saturating_mul(MAX_STRETCH));
         settings.round_ms.map_or(chosen, |ms| Micros::from(ms) * MS).clamp(MS, MAX_PERIOD)
     }
-}
-
-/// Slows a step until all that the round's sum will ever move the model, momentum included, is within
-/// the norm bound.
-pub fn bounded(step: Step, unit: f32, sum: &Vector, norm_bound: f32) -> Step {
-    let step = if step.is_sane() { step } else { Step::default() };
-    let distance = f64::from(step.reach()) * f64::from(unit) * sum.norm();
-    let limit = 0.999 * f64::from(norm_bound);
-    if distance > limit { step.slowed((limit / distance) as f32) } else { step }
 }

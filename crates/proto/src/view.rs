@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use relaywood_optim::{Heard, Learner, Outlook, Params, Step};
 
+use crate::bound::{LOOK_AHEAD_SHARE, distance};
 use crate::{Round, Vector};
 
 /// One fragment as a station knows it at some moment: its sealed state, and the sums heard since.
@@ -30,21 +31,8 @@ impl View {
 
     /// Writes the weights at which a trainer whose steps take `step_s` should take its next gradient.
     pub fn look_ahead(&self, learner: &mut Learner, step_s: f32, weights_out: &mut [f32]) {
-        // Each round's sum is held to half the bound, so no parcel can change it by more than the whole.
-        let bounded = |sum: &Vector, unit: f32| {
-            let distance = self.step.reach() * unit * sum.norm() as f32;
-            if distance > self.norm_bound / 2.0 {
-                unit * self.norm_bound / 2.0 / distance
-            } else {
-                unit
-            }
-        };
         let heard: Vec<_> = (self.heard.iter())
-            .map(|(ahead, sum, unit)| Heard {
-                sweeps_ahead: *ahead,
-                sum: &sum.0,
-                unit: bounded(sum, *unit),
-            })
+            .map(|(ahead, sum, unit)| Heard { sweeps_ahead: *ahead, sum: &sum.0, unit: *unit })
             .collect();
         let outlook = Outlook {
             params: &self.params,
@@ -54,5 +42,14 @@ impl View {
             step_sweeps: step_s / self.sweep_s,
         };
         learner.look_ahead(&outlook, weights_out);
+
+        let sealed = self.params.weights();
+        let (offset, limit) = (distance(weights_out, sealed), LOOK_AHEAD_SHARE * self.norm_bound);
+        if offset > limit {
+            let pull = |(out, sealed): (&mut f32, &f32)| {
+                *out = sealed + (*out - sealed) * (limit / offset)
+            };
+            weights_out.iter_mut().zip(sealed).for_each(pull);
+        }
     }
 }

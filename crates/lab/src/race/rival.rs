@@ -190,7 +190,7 @@ impl<'a> Run<'a> {
             params,
             tune::Gathered { sum: &sum.0, unit, updates: conditions.stations },
         );
-        let step = bounded(step, unit, &sum, self.settings.norm_bound);
+        let step = bounded(step, params, (&sum, unit), self.settings.norm_bound);
         self.fragments[id.index()] = (params.stepped(&step, &sum.0, unit), step);
     }
 

@@ -24,6 +24,10 @@ pub(super) struct Office {
     reviewed_at: Micros,
     /// Members with slow links that are sent no entries for now, and for how many more reviews.
     spared: BTreeMap<StationId, u32>,
+    /// Since when each member's link has had a queue.
+    queued_since: BTreeMap<StationId, Micros>,
+    /// The last entry at some recent moment, and that moment. It should commit soon after.
+    awaited: (u64, Micros),
 }
 
 struct Admission {
@@ -54,21 +58,9 @@ impl Council {
     }
 
     /// Whether to hold back entries from a member. One that gets its seals along the tree may have a
-    /// link too slow to bring them twice, and is left out for as long as a majority keeps up without it.
+    /// link too slow to bring them twice, and is left out for as long as entries commit without it.
     pub(super) fn spares(&self, member: StationId) -> bool {
-        let (raft, voters) = (&self.raft.raft, &self.log().applied.voters);
-        self.office.as_ref().filter(|office| office.spared.contains_key(&member)).is_some_and(
-            |office| {
-                let keeps_up = |id: &&StationId| {
-                    let progress =
-                        raft.prs().get(raft_id(**id)).filter(|_| !office.spared.contains_key(id));
-                    progress.is_some_and(|p| {
-                        p.matched >= raft.raft_log.committed && p.state == ProgressState::Replicate
-                    })
-                };
-                2 * voters.iter().filter(keeps_up).count() > voters.len()
-            },
-        )
+        self.office.as_ref().is_some_and(|office| office.spared.contains_key(&member))
     }
 
     /// Returns whether Raft took the proposal.
@@ -135,7 +127,7 @@ impl Council {
     pub(super) fn advance_office(
         &mut self,
         now: Micros,
-        relying: &[StationId],
+        (relying, timeout): (&[StationId], Micros),
         effects: &mut Effects,
     ) {
         let term = self.leading_term();
@@ -146,14 +138,27 @@ impl Council {
                 admissions: BTreeMap::new(),
                 reviewed_at: now,
                 spared: BTreeMap::new(),
+                queued_since: BTreeMap::new(),
+                awaited: (0, now),
             };
             self.office = term.map(office);
         }
         let Some(office) = &mut self.office else { return };
-        for member in self.raft.store().applied.members().filter(|id| !relying.contains(id)) {
-            if (SLOW_BACKLOG..u32::MAX).contains(&effects.backlog(Link::Out(member))) {
+        let log = &self.raft.raft.raft_log;
+        if office.awaited.0 <= log.committed {
+            office.awaited = (log.last_index(), now);
+        }
+        for member in self.raft.store().applied.members() {
+            let queued = (SLOW_BACKLOG..u32::MAX).contains(&effects.backlog(Link::Out(member)));
+            if !queued || relying.contains(&member) {
+                office.queued_since.remove(&member);
+            } else if now - *office.queued_since.entry(member).or_insert(now) > timeout {
                 office.spared.insert(member, SPARED_REVIEWS);
             }
+        }
+        // Whoever made up the majority without them has stopped, so everyone is needed.
+        if now - office.awaited.1 > timeout {
+            office.spared.clear();
         }
         for (member, admission) in &mut office.admissions {
             if admission.asking && admission.barrier <= self.raft.raft.raft_log.committed {

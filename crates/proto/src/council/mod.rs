@@ -302,7 +302,7 @@ impl Council {
                 self.take_ready(now, effects);
             }
         }
-        self.advance_office(now, around.relying, effects);
+        self.advance_office(now, (around.relying, timeout), effects);
         if let Some(durable) = around.durable.filter(|round| *round > self.retained.1 + 32) {
             self.retained = (self.retained.1, durable);
             let index = self.delivered.min(self.raft.raft.raft_log.applied);

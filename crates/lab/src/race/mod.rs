@@ -78,7 +78,8 @@ pub fn race(scenario: &Scenario, out: &Path, tell: impl Fn(&dyn fmt::Display)) -
         Runner::new("Relaywood", true, ours.curve().to_vec(), mark),
         Runner::new("synchronous", true, theirs.curve().to_vec(), mark),
     ];
-    let others = virtual_curves(scenario, &founding, &baselines, &trials[0], synchronous_step_s);
+    let best = rival::curve(&course, trials[0].plan);
+    let others = virtual_curves(scenario, &founding, &baselines, &best, synchronous_step_s);
     runners.extend(others.into_iter().map(|(name, curve)| Runner::new(name, false, curve, mark)));
     let our_s = runners[0].time_to_pass_mark_s;
     for runner in &mut runners {
@@ -108,7 +109,7 @@ fn virtual_curves(
     scenario: &Scenario,
     founding: &Founding,
     baselines: &Baselines,
-    best: &Trial,
+    best: &Curve,
     measured_step_s: f64,
 ) -> Vec<(&'static str, Curve)> {
     let free_step_s = slowest_step_s(founding);
@@ -118,7 +119,7 @@ fn virtual_curves(
     // A ring sends the model nearly twice over every link. Its 2n delays are left out.
     let ring_s = 2.0 * (stations - 1.0) / stations * model_mbit / slowest_mbit;
 
-    let at = |step_s: f64| best.curve.iter().map(|(steps, y)| (steps * step_s, *y)).collect();
+    let at = |step_s: f64| best.iter().map(|(steps, y)| (steps * step_s, *y)).collect();
     let over = |outcome: Outcome, total_s: f64| {
         outcome.curve.iter().map(|(share, y)| (f64::from(*share) * total_s, *y)).collect()
     };

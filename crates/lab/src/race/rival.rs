@@ -12,7 +12,7 @@ use relaywood_task::{Dataset, Mlp, Task, Trainer};
 use serde::Serialize;
 
 use crate::control::Briefing;
-use crate::run::{Curve, time_to_stay};
+use crate::run::Curve;
 
 /// The search moves by these factors: of the planned steps, and of the speed or the memory.
 const STEPS_FACTOR: f32 = 1.2;
@@ -35,17 +35,14 @@ pub struct Course<'a> {
 #[derive(Clone, Debug, Serialize)]
 pub struct Trial {
     pub plan: Lockstep,
-    pub steps_to_mark: Option<f64>,
+    pub steps_to_mark: Option<u32>,
     pub accuracy: f32,
-    /// `(steps, accuracy)`.
-    #[serde(skip)]
-    pub curve: Curve,
 }
 
 impl Trial {
     /// Lower is better. Among plans that never reach the mark, the more accurate is nearer to it.
-    fn cost(&self) -> (u64, i64) {
-        (self.steps_to_mark.map_or(u64::MAX, |steps| steps as u64), -(self.accuracy * 1e3) as i64)
+    fn cost(&self) -> (u32, i64) {
+        (self.steps_to_mark.unwrap_or(u32::MAX), -(self.accuracy * 1e3) as i64)
     }
 }
 
@@ -78,15 +75,31 @@ pub fn search(course: &Course, baseline_steps: usize, mark: f32) -> Vec<Trial> {
     trials
 }
 
-fn trial(course: &Course, plan: Lockstep, mark: f32) -> Trial {
+/// The model after each step of a plan.
+fn models(course: &Course, plan: Lockstep) -> Vec<Vec<f32>> {
     let mut run = Run::new(course, plan);
-    let point = |step| {
+    let model = |step| {
         run.step(step);
-        (f64::from(step + 1), run.mlp.accuracy(&run.weights(), &course.task.test))
+        run.weights()
     };
-    let curve: Curve = (0..plan.steps).map(point).collect();
-    let accuracy = curve.last().map_or(0.0, |(_, accuracy)| *accuracy);
-    Trial { plan, steps_to_mark: time_to_stay(&curve, mark), accuracy, curve }
+    (0..plan.steps).map(model).collect()
+}
+
+/// Scoring costs more than training, so only the steps after the last one under the mark are scored.
+fn trial(course: &Course, plan: Lockstep, mark: f32) -> Trial {
+    let models = models(course, plan);
+    let score = |weights: &Vec<f32>| course.mlp.accuracy(weights, &course.task.test);
+    let kept = models.iter().rev().take_while(|weights| score(weights) >= mark).count() as u32;
+    let steps_to_mark = (kept > 0).then(|| plan.steps + 1 - kept);
+    Trial { plan, steps_to_mark, accuracy: models.last().map_or(0.0, score) }
+}
+
+/// A plan's accuracy against its steps.
+pub fn curve(course: &Course, plan: Lockstep) -> Curve {
+    let point = |(step, weights): (usize, Vec<f32>)| {
+        (step as f64 + 1.0, course.mlp.accuracy(&weights, &course.task.test))
+    };
+    models(course, plan).into_par_iter().enumerate().map(point).collect()
 }
 
 struct Station<'a> {
@@ -99,7 +112,6 @@ struct Station<'a> {
 struct Run<'a> {
     settings: &'a Settings,
     plan: Lockstep,
-    mlp: Mlp,
     stations: Vec<Station<'a>>,
     fragments: Vec<(Params, Step)>,
     /// The scale in force, and those announced after it.
@@ -141,7 +153,7 @@ impl<'a> Run<'a> {
         let weights = mlp.init(briefing.seed);
         let fragments =
             first_params(layout, &weights).map(|first| (first, Step::default())).collect();
-        Run { settings, plan, mlp, stations, fragments, scales: VecDeque::new() }
+        Run { settings, plan, stations, fragments, scales: VecDeque::new() }
     }
 
     fn step(&mut self, number: u32) {

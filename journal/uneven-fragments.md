@@ -18,4 +18,5 @@ waited a whole sweep, only to run the same risk again.
 
 In a 50 s run afterwards fragment 0 missed 2.9% of its offers, nearly all in the first three sweeps.
 Delivery p99 was 1.5 s and the longest 3.9 s. The price is a median of 259 ms instead of 221 ms, since
-every fragment now leaves in time for the slowest.
+every fragment now leaves in time for the slowest. (That was `42e2c5c`. The start-up was then covered too,
+by a guess from the link's speed until there are 32 samples, and an eighth of a round was added to spare.)

@@ -118,6 +118,11 @@ impl Sealer {
         self.schedule.at.max(self.not_before)
     }
 
+    /// Schedules the next round as if the last had been sealed just now.
+    pub fn forgive_arrears(&mut self, now: Micros) {
+        self.schedule.at = now + self.schedule.period;
+    }
+
     /// Puts off the next round.
     pub fn postpone(&mut self, until: Micros) {
         self.not_before = until;

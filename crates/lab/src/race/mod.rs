@@ -7,6 +7,7 @@ use std::path::Path;
 use std::{fmt, fs};
 
 use anyhow::{Context, Result};
+use relaywood_proto::Lockstep;
 use serde::Serialize;
 
 use crate::baselines::{Baselines, MARGIN, Outcome};
@@ -17,7 +18,7 @@ use crate::{Options, Report, run_founded};
 use rival::{Course, Trial};
 
 /// The rival gets this many times as long as its plan should take, so that it is sure to finish.
-const SPARE_TIME: f64 = 1.25;
+const SPARE_TIME: f64 = 1.1;
 
 /// One way of training, and how it did.
 #[derive(Clone, Debug, Serialize)]
@@ -70,8 +71,9 @@ pub fn race(scenario: &Scenario, out: &Path, tell: impl Fn(&dyn fmt::Display)) -
     let course = Course { briefing: &founding.briefing, task, mlp, batch: scenario.model.batch };
     let trials = rival::search(&course, scenario.baseline_steps(), mark);
 
+    let plan = rival::dependable(&trials, mark);
     let options = Options { baseline: false, ..Options::new(out.join("synchronous")) };
-    let theirs = crate::run(&in_lockstep(scenario, &founding, &ours, &trials[0]), &options)?;
+    let theirs = crate::run(&in_lockstep(scenario, &founding, &ours, plan), &options)?;
     tell(&theirs);
     let synchronous_step_s = theirs.sweep_s();
     let mut runners = vec![
@@ -96,12 +98,17 @@ fn slowest_step_s(founding: &Founding) -> f64 {
     founding.draws.iter().map(|draw| 1.0 / draw.steps_per_s).fold(0.0, f64::max)
 }
 
-fn in_lockstep(scenario: &Scenario, founding: &Founding, ours: &Report, best: &Trial) -> Scenario {
+fn in_lockstep(
+    scenario: &Scenario,
+    founding: &Founding,
+    ours: &Report,
+    plan: Lockstep,
+) -> Scenario {
     let step_s = slowest_step_s(founding) + ours.sweep_s() + ours.delivery_s();
     let mut rival = scenario.clone();
     rival.name += "-synchronous";
-    rival.duration_s = (SPARE_TIME * step_s * f64::from(best.plan.steps)).ceil();
-    rival.protocol.lockstep = Some(best.plan);
+    rival.duration_s = (SPARE_TIME * step_s * f64::from(plan.steps)).ceil();
+    rival.protocol.lockstep = Some(plan);
     rival
 }
 

@@ -22,6 +22,8 @@ const STRIDES: [i32; 2] = [2, 1];
 const LONGEST: usize = 4;
 /// On the cluster, new terms come into force this many steps after the norms that call for them.
 const TERMS_DELAY: usize = 3;
+/// Points of accuracy by which two runs of one plan may well differ.
+const CLEARANCE: f32 = 0.4;
 
 /// What the rival shares with Relaywood's run.
 pub struct Course<'a> {
@@ -29,6 +31,14 @@ pub struct Course<'a> {
     pub task: &'a Task,
     pub mlp: Mlp,
     pub batch: usize,
+}
+
+/// The plan for the real run. The very fastest often ends a hair above the mark, by luck that a real
+/// run would not repeat. So it is the fastest of those that end clear of it, if there is one.
+pub fn dependable(trials: &[Trial], mark: f32) -> Lockstep {
+    let clear = trials.iter().find(|trial| trial.accuracy >= mark + CLEARANCE);
+    let finest = trials.iter().max_by(|a, b| a.accuracy.total_cmp(&b.accuracy));
+    clear.or(finest).expect("a search tries at least one plan").plan
 }
 
 /// One plan, and how it did.

@@ -190,6 +190,9 @@ impl Node {
             return;
         };
         let due = if self.is_in_lockstep() {
+            // The schedule is kept current, or the usual rules would take over with arrears.
+            let sealer = self.leadership.as_mut().and_then(|leadership| leadership.sealer.as_mut());
+            sealer.into_iter().for_each(|sealer| sealer.forgive_arrears(self.now));
             let report = self.report();
             self.step_is_due(schedule.round, &report) && self.may_seal(&report)
         } else {

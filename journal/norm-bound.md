@@ -14,7 +14,14 @@ independent check measured the weights that Python trainers actually *read*: wit
 seal moved them by 4.9, although the sealed step was 0.57. The look-ahead multiplies the velocity, so it
 multiplies a change in it too.
 
-Limiting the change from one read to the next would need another copy of the model. Instead the whole
-offset is clipped to 3/8 of the bound and the sealed step to 1/4, which add up to the bound in the worst
-case. The default went from a quarter of the first weights' norm to the whole of it, so the limit on a
-sealed step is what it was. A user who sets a small bound now gets a shorter look-ahead.
+The first fix (52a4470) clipped the whole offset to 3/8 of the bound and the sealed step to 1/4. The default
+went from a quarter of the first weights' norm to the whole of it, so the limit on a sealed step is what it
+was. That is free at the default, but a small bound then takes the look-ahead away. So the learner now
+limits the *change* from one read to the next. We had feared another copy of the model, but in a large
+model the last read can be worked out from the sealed state. Seconds to the pass mark, in the study, for
+640 stations and three seeds:
+
+| bound | clip the offset | limit its change |
+| --- | --- | --- |
+| the default, about 12 | 57, 50, 66 | 57, 46, 64 |
+| about 0.9 | 112, 116, 126 | 59, 52, 64 |

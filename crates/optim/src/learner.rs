@@ -1,20 +1,14 @@
 //! A station's side of learning: where to take gradients, and how they become an update.
 
-use std::sync::Arc;
-
 use serde::{Deserialize, Serialize};
 
 use crate::accumulator::Accumulator;
+use crate::look::{Look, Outlook};
 use crate::vector::{nearest, norm};
-use crate::whitener::Whitener;
 use crate::{Params, Step};
 
-/// A push that was heard is likely to go on for some rounds, so it counts this many times.
-const HEARD_PERSISTENCE: f32 = 2.0;
-/// The velocity is expected to change by this many times its recent change.
-const TREND_PERSISTENCE: f32 = 1.5;
-/// Velocity says nothing about the far future, so a straggler looks at most this many foresights on.
-const MOST_LEAD: f32 = 4.0;
+/// Past the first layer, inputs beyond this many add less and less to the L2 penalty.
+const WIDE: f32 = 64.0;
 /// The rounding error is kept in a byte, in this part of a grid step.
 const ERROR_UNIT: f32 = 1.0 / 254.0;
 
@@ -27,32 +21,6 @@ pub struct Scale {
     pub clip: f32,
 }
 
-/// The unsealed sum heard so far for one open round.
-#[derive(Clone, Copy, Debug)]
-pub struct Heard<'a> {
-    /// 1 for the fragment's next round.
-    pub sweeps_ahead: u32,
-    /// The sum, the station's own offers included.
-    pub sum: &'a [i32],
-    /// The grid over the roster's size.
-    pub unit: f32,
-}
-
-/// What a station knows of one fragment when a trainer step starts.
-#[derive(Clone, Copy, Debug)]
-pub struct Outlook<'a> {
-    /// The sealed state.
-    pub params: &'a Params,
-    /// The step of the fragment's newest seal.
-    pub step: Step,
-    /// The unsealed sums.
-    pub heard: &'a [Heard<'a>],
-    /// From the sealed state to the round that an update cut now would land in.
-    pub lead_sweeps: f32,
-    /// This station's step time.
-    pub step_sweeps: f32,
-}
-
 /// One station's work on one fragment since its last update.
 #[derive(Clone, Debug)]
 pub struct Learner {
@@ -61,7 +29,7 @@ pub struct Learner {
     rounding_error: Vec<i8>,
     norm: f32,
     /// The sealed state that was last looked at, which says how to finish an update.
-    seen: Option<(Arc<Vec<f32>>, Arc<Whitener>, Step)>,
+    seen: Option<Look>,
 }
 
 impl Learner {
@@ -79,7 +47,9 @@ impl Learner {
 
     /// Takes up a newer sealed state, and so lets go of the last one.
     pub fn follow(&mut self, params: &Params, step: Step) {
-        self.seen = Some((Arc::clone(&params.weights), Arc::clone(&params.whitener), step));
+        if let Some(look) = &mut self.seen {
+            look.follow(params, step);
+        }
     }
 
     /// Writes the weights at which the trainer should take its next gradient: where the model
@@ -87,25 +57,7 @@ impl Learner {
     ///
     /// A slow or distant station so looks further ahead than a quick or central one.
     pub fn look_ahead(&mut self, outlook: &Outlook, weights_out: &mut [f32]) {
-        let Outlook { params, step, .. } = *outlook;
-        self.follow(params, step);
-        let lead = outlook.lead_sweeps - 1.0 + outlook.step_sweeps;
-        let horizon = |lead: f32| lead.max(0.0).min(MOST_LEAD * step.foresight) + step.foresight;
-        let coast = horizon(lead);
-        for ((out, w), v) in weights_out.iter_mut().zip(&*params.weights).zip(&params.velocity) {
-            *out = w - coast * v;
-        }
-        for (out, trend) in weights_out.iter_mut().zip(&params.trend) {
-            *out -= TREND_PERSISTENCE * coast * trend;
-        }
-        for heard in outlook.heard {
-            let sweeps = 1.0 + horizon(lead - heard.sweeps_ahead as f32);
-            // Within the reach, a parcel moves this point no further than the norm bound.
-            let gain = (HEARD_PERSISTENCE * sweeps * step.rate).min(step.reach()) * heard.unit;
-            for (out, &s) in weights_out.iter_mut().zip(heard.sum) {
-                *out -= gain * s as f32;
-            }
-        }
+        self.seen = Some(Look::take(outlook, self.seen.take(), weights_out));
     }
 
     /// Takes the gradient of a trainer step. One that is not finite is ignored.
@@ -154,9 +106,13 @@ impl Learner {
     }
 
     fn penalise_and_whiten(&self, sum: &mut [f32], steps: f32) {
-        let Some((weights, whitener, step)) = &self.seen else { return };
+        let Some(Look { weights, whitener, step, .. }) = &self.seen else { return };
         for (strip, inputs) in whitener.strips() {
-            let decay = steps * step.decay_per_input * inputs as f32;
+            // More features give more ways to overfit. A wider hidden layer gives far fewer.
+            let inputs = inputs as f32;
+            let counted =
+                if strip.start == 0 { inputs } else { inputs.min((WIDE * inputs).sqrt()) };
+            let decay = steps * step.decay_per_input * counted;
             let pairs = sum[strip.clone()].iter_mut().zip(&weights[strip]);
             pairs.for_each(|(sum, w)| *sum += decay * w);
         }

@@ -7,6 +7,7 @@
 
 mod accumulator;
 mod learner;
+mod look;
 mod matrix;
 mod params;
 mod strips;
@@ -15,7 +16,8 @@ pub mod tune;
 mod vector;
 mod whitener;
 
-pub use learner::{Heard, Learner, Outlook, Scale};
+pub use learner::{Learner, Scale};
+pub use look::{Heard, Outlook};
 pub use params::{Params, Step};
 pub use strips::{Strip, deal};
 pub use survey::{Sample, Survey};

@@ -60,7 +60,7 @@ impl Step {
 #[derive(Clone, Debug)]
 pub struct Params {
     pub(crate) weights: Arc<Vec<f32>>,
-    pub(crate) velocity: Vec<f32>,
+    pub(crate) velocity: Arc<Vec<f32>>,
     pub(crate) whitener: Arc<Whitener>,
     /// The velocity's recent change, or empty. It only guides the look-ahead, so it is not sealed.
     pub(crate) trend: Vec<f32>,
@@ -84,7 +84,12 @@ impl Params {
         let len = weights.len();
         let whitener = Whitener::new(shapes, len).or_else(|| Whitener::new(&[[len, 1]], len));
         let whitener = Arc::new(whitener.unwrap_or_default());
-        Self { weights: Arc::new(weights), velocity: vec![0.0; len], whitener, trend: Vec::new() }
+        Self {
+            weights: Arc::new(weights),
+            velocity: Arc::new(vec![0.0; len]),
+            whitener,
+            trend: Vec::new(),
+        }
     }
 
     /// The model's weights.
@@ -104,7 +109,7 @@ impl Params {
         let whitener = Arc::new(Whitener::restored(shapes, covariances, weights.len())?);
         (weights.len() == velocity.len()).then(|| Self {
             weights: weights.into(),
-            velocity,
+            velocity: velocity.into(),
             whitener,
             trend: Vec::new(),
         })
@@ -133,14 +138,15 @@ impl Params {
         let refreshed = due.then(|| self.whitener.refreshed(sum, step.refresh)).flatten();
         let whitener = refreshed.map_or_else(|| Arc::clone(&self.whitener), Arc::new);
         let trend = self.next_trend(&velocity, step.trend_momentum);
-        Self { weights: Arc::new(weights), velocity, whitener, trend }
+        Self { weights: Arc::new(weights), velocity: Arc::new(velocity), whitener, trend }
     }
 
     fn next_trend(&self, velocity: &[f32], momentum: f32) -> Vec<f32> {
         if momentum == 0.0 {
             return Vec::new();
         }
-        let mut trend: Vec<f32> = velocity.iter().zip(&self.velocity).map(|(a, b)| a - b).collect();
+        let mut trend: Vec<f32> =
+            velocity.iter().zip(&*self.velocity).map(|(a, b)| a - b).collect();
         trend.iter_mut().zip(&self.trend).for_each(|(new, old)| *new += flush(momentum * old));
         trend
     }

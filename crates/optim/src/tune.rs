@@ -41,8 +41,6 @@ const ADAM_EPSILON: f32 = 1e-8;
 const DECAY: f32 = 4.3e-05;
 const DECAY_ROWS: f32 = 32_768.0;
 const DECAY_POWER: f32 = 0.6;
-/// Stopping SGD on time acts like a penalty per input of this, over its rate times its steps.
-const HINTED_DECAY: f32 = 0.005;
 /// Skewed gradients only cancel if none is shortened, so the clip is far above the usual norm.
 const CLIP_NORMS: f32 = 4.0;
 /// The grid, against the root mean square of a station's update.
@@ -165,23 +163,13 @@ impl Conditions<'_> {
         self.grid.unwrap_or(if self.fragments > MANY_FRAGMENTS { for_links } else { GRID })
     }
 
-    /// The steps that synchronous training would take in the planned time.
-    fn synchronous_steps(&self) -> f32 {
-        let waiting_s = self.survey.step_s(0.9) + self.survey.loop_s(0.9);
-        self.planned_s / (self.sweep_s + if self.lockstep.is_some() { 0.0 } else { waiting_s })
-    }
-
     /// The L2 penalty per input. This optimiser gets much further than SGD does in the same time,
     /// so it would overfit where SGD just runs out of steps. Few rows and noisy labels call for more.
     fn decay_per_input(&self) -> f32 {
         let Some(rows) = self.survey.typical_rows() else { return 0.0 };
         let scarcity = DECAY_ROWS / (rows * self.stations as f32);
         let noise = self.survey.typical_loss().min(2.0);
-        let for_data = DECAY * (scarcity * noise).powf(DECAY_POWER);
-        // A task that takes a high rate for many steps needs large weights. The hint may be wrong,
-        // so it gets only half a say.
-        let for_hint = HINTED_DECAY / (self.sync_rate * self.synchronous_steps());
-        for_data * (for_hint / for_data).min(1.0).sqrt()
+        DECAY * (scarcity * noise).powf(DECAY_POWER)
     }
 }
 

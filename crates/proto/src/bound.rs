@@ -1,19 +1,18 @@
 //! The norm bound, and how it is shared out.
 //!
-//! A trainer reads the sealed weights plus a look-ahead. One message can step the first, and swing the
-//! second from one extreme to the other, so a step and two look-aheads together make up the bound.
+//! A trainer reads the sealed weights plus a look-ahead. The learner holds each move of that sum to the
+//! bound. A sealed step gets only a share of it, which leaves the look-ahead room to move too.
 
 use relaywood_optim::{Params, Step};
 
 use crate::{Rejection, Seal, Vector};
 
 const STEP_SHARE: f32 = 0.25;
-pub(crate) const LOOK_AHEAD_SHARE: f32 = (1.0 - STEP_SHARE) / 2.0 * LEEWAY;
 /// The share of a limit that is aimed for, so that rounding cannot cross it.
 const LEEWAY: f32 = 0.99;
 
 /// The L2 distance between two lists of weights.
-pub(crate) fn distance(ours: &[f32], theirs: &[f32]) -> f32 {
+fn distance(ours: &[f32], theirs: &[f32]) -> f32 {
     let mut lanes = [0.0f32; 8];
     for (ours, theirs) in ours.chunks(8).zip(theirs.chunks(8)) {
         for ((lane, a), b) in lanes.iter_mut().zip(ours).zip(theirs) {

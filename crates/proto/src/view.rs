@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use relaywood_optim::{Heard, Learner, Outlook, Params, Step};
 
-use crate::bound::{LOOK_AHEAD_SHARE, distance};
 use crate::{Round, Vector};
 
 /// One fragment as a station knows it at some moment: its sealed state, and the sums heard since.
@@ -20,6 +19,7 @@ pub struct View {
     pub(crate) sweep_s: f32,
     /// The rounds of this fragment sealed so far.
     pub sealed_sweeps: u64,
+    pub(crate) fragments: u32,
     pub(crate) norm_bound: f32,
 }
 
@@ -40,16 +40,10 @@ impl View {
             heard: &heard,
             lead_sweeps: self.lead_sweeps,
             step_sweeps: step_s / self.sweep_s,
+            sealed_sweeps: self.sealed_sweeps,
+            // Every fragment may move at once.
+            most_move: self.norm_bound / (self.fragments as f32).sqrt(),
         };
         learner.look_ahead(&outlook, weights_out);
-
-        let sealed = self.params.weights();
-        let (offset, limit) = (distance(weights_out, sealed), LOOK_AHEAD_SHARE * self.norm_bound);
-        if offset > limit {
-            let pull = |(out, sealed): (&mut f32, &f32)| {
-                *out = sealed + (*out - sealed) * (limit / offset)
-            };
-            weights_out.iter_mut().zip(sealed).for_each(pull);
-        }
     }
 }

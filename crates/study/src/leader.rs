@@ -9,11 +9,12 @@ use crate::profile::Profile;
 use crate::variant::Variant;
 
 /// The default norm bound, against the norm of the first weights.
-const NORM_BOUND: f32 = 0.25;
+const NORM_BOUND: f32 = 1.0;
 
 /// A round that has closed.
 pub struct Closed {
     pub at_s: f64,
+    pub sweeps: u64,
     pub sum: Vec<i32>,
     pub unit: f32,
     pub step: Step,
@@ -54,8 +55,7 @@ pub struct Leader {
     pub survey: Survey,
     pub scale: Option<Scale>,
     pub sweep_s: f64,
-    /// The longest that any round has moved the model in the end, relative to its first norm.
-    pub largest_move: f32,
+    pub norm_bound: f32,
     /// The entropy of a recent sum, per parameter.
     pub bits: f64,
     pub profile: Profile,
@@ -63,7 +63,6 @@ pub struct Leader {
     stations: u32,
     parameters: usize,
     sync_rate: f32,
-    first_norm: f32,
 }
 
 impl Leader {
@@ -73,23 +72,31 @@ impl Leader {
             let mut fragment = Fragment { strips, rounds: VecDeque::new() };
             let params = Params::shaped(fragment.gather(setup.weights), &shapes);
             let step = Step::default();
-            fragment.rounds.push_back(Closed { at_s: 0.0, sum: vec![], unit: 0.0, step, params });
+            fragment.rounds.push_back(Closed {
+                at_s: 0.0,
+                sweeps: 0,
+                sum: vec![],
+                unit: 0.0,
+                step,
+                params,
+            });
             fragment
         };
+        let first_norm = setup.weights.iter().map(|w| w * w).sum::<f32>().sqrt();
+        let is_rival = profile.lock_step || variant.plain.is_some();
         let dealt = deal(&setup.mlp.shapes(), profile.fragments);
         Self {
             fragments: dealt.into_iter().map(fragment).collect(),
             survey: Survey::default(),
             scale: None,
             sweep_s: 0.1,
-            largest_move: 0.0,
+            norm_bound: if is_rival { f32::INFINITY } else { NORM_BOUND * first_norm },
             bits: 5.0,
             profile: profile.clone(),
             variant,
             stations: setup.task.shards.len() as u32,
             parameters: setup.weights.len(),
             sync_rate: setup.rate_hint,
-            first_norm: setup.weights.iter().map(|w| w * w).sum::<f32>().sqrt(),
         }
     }
 
@@ -136,11 +143,11 @@ impl Leader {
         );
         step = self.variant.adjust(step, self.sync_rate, (now_s / self.profile.duration_s) as f32);
         let energy: f64 = sum.iter().map(|&value| f64::from(value).powi(2)).sum();
-        let moved = step.reach() * unit * energy.sqrt() as f32 / self.first_norm;
-        self.largest_move = self.largest_move.max(moved);
-        if moved > NORM_BOUND && !self.profile.lock_step && self.variant.plain.is_none() {
-            step = step.slowed(NORM_BOUND / moved);
+        let moved = step.reach() * unit * energy.sqrt() as f32;
+        if moved > self.norm_bound {
+            step = step.slowed(self.norm_bound / moved);
         }
+        let sweeps = last.sweeps + 1;
         let params = last.params.stepped(&step, &sum, unit);
         if self.profile.bits_per_s.is_some() && energy > 0.0 {
             self.bits += 0.1 * (entropy_bits(&sum) - self.bits);
@@ -148,7 +155,7 @@ impl Leader {
         let forgotten_s = now_s - 2.0 * (self.profile.delay_s[1] + self.profile.commit_s);
         let fragment = &mut self.fragments[fragment];
         fragment.rounds.drain(..fragment.newest_by(forgotten_s));
-        fragment.rounds.push_back(Closed { at_s: now_s, sum, unit, step, params });
+        fragment.rounds.push_back(Closed { at_s: now_s, sweeps, sum, unit, step, params });
     }
 
     /// The model as a typical station has it.

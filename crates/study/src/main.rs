@@ -87,11 +87,10 @@ impl Options {
         let best = outcome.curve.iter().fold(0.0, |best, point| point.1.max(best));
         let mut line = format!(
             "{name:24} seed {seed}  baseline {baseline:.2} at {rate:<7.4} end {:+.2}  best {:+.2}  \
-             passed {passed_s:6.1} s  sweep {:.2} s  move {:.2}",
+             passed {passed_s:6.1} s  sweep {:.2} s",
             outcome.accuracy() - baseline,
             best - baseline,
             outcome.sweep_s,
-            outcome.largest_move,
         );
         for (time_s, accuracy) in outcome.curve.iter().filter(|_| self.curves) {
             line += &format!("\n  {time_s:.1} {accuracy:.2}");

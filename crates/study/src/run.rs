@@ -18,7 +18,6 @@ const CURVE_RATIO: f64 = 1.04;
 pub struct Outcome {
     /// `(seconds, accuracy in percent)`.
     pub curve: Vec<(f64, f32)>,
-    pub largest_move: f32,
     pub sweep_s: f64,
 }
 
@@ -76,5 +75,5 @@ pub fn run(setup: &Setup, profile: &Profile, variant: Variant, stop_s: f64) -> O
             break;
         }
     }
-    Outcome { curve, largest_move: leader.largest_move, sweep_s: leader.sweep_s }
+    Outcome { curve, sweep_s: leader.sweep_s }
 }

@@ -100,6 +100,8 @@ impl<'a> Station<'a> {
             heard: &heard,
             lead_sweeps: sweeps(self.due_s + self.delay_s - sealed.at_s).ceil(),
             step_sweeps: sweeps(self.step_s),
+            sealed_sweeps: sealed.sweeps,
+            most_move: leader.norm_bound / (profile.fragments as f32).sqrt(),
         };
         let mut weights = vec![0.0; sealed.params.weights().len()];
         self.learners[at].look_ahead(&outlook, &mut weights);

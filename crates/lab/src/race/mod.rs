@@ -19,6 +19,8 @@ use rival::{Course, Trial};
 
 /// The rival gets this many times as long as its plan should take, so that it is sure to finish.
 const SPARE_TIME: f64 = 1.1;
+/// The rival's norm bound, against ours.
+const RIVAL_BOUND: f32 = 100.0;
 
 /// One way of training, and how it did.
 #[derive(Clone, Debug, Serialize)]
@@ -109,6 +111,8 @@ fn in_lockstep(
     rival.name += "-synchronous";
     rival.duration_s = (SPARE_TIME * step_s * f64::from(plan.steps)).ceil();
     rival.protocol.lockstep = Some(plan);
+    // One of its steps covers dozens of our rounds, so our norm bound would hold it back.
+    rival.limits.norm_bound = Some(RIVAL_BOUND * founding.briefing.genesis.settings.norm_bound);
     rival
 }
 

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use rayon::prelude::*;
 use relaywood_optim::{Conditions, Learner, Outlook, Params, Sample, Scale, Step, Survey, tune};
-use relaywood_proto::{FragmentId, Layout, Lockstep, Settings, Vector, bounded, first_params};
+use relaywood_proto::{FragmentId, Layout, Lockstep, Settings, Vector, first_params};
 use relaywood_task::{Dataset, Mlp, Task, Trainer};
 use serde::Serialize;
 
@@ -129,11 +129,18 @@ struct Run<'a> {
 }
 
 impl Station<'_> {
-    fn step(&mut self, layout: &Layout, fragments: &[(Params, Step)], stations: u32) -> Sample {
+    fn step(&mut self, layout: &Layout, fragments: &[(Params, Step)]) -> Sample {
         let (mut weights, mut part) = (vec![0.0; layout.parameters], Vec::new());
         for (id, (params, step)) in layout.fragment_ids().zip(fragments) {
-            let outlook =
-                Outlook { params, step: *step, heard: &[], lead_sweeps: 1.0, step_sweeps: 0.0 };
+            let outlook = Outlook {
+                params,
+                step: *step,
+                heard: &[],
+                lead_sweeps: 1.0,
+                step_sweeps: 0.0,
+                sealed_sweeps: 0,
+                most_move: f32::INFINITY,
+            };
             part.resize(layout.len(id), 0.0);
             self.learners[id.index()].look_ahead(&outlook, &mut part);
             layout.scatter(id, &part, &mut weights);
@@ -168,8 +175,7 @@ impl<'a> Run<'a> {
 
     fn step(&mut self, number: u32) {
         let (layout, stations) = (&self.settings.layout, self.stations.len() as u32);
-        let samples =
-            self.stations.par_iter_mut().map(|s| s.step(layout, &self.fragments, stations));
+        let samples = self.stations.par_iter_mut().map(|s| s.step(layout, &self.fragments));
         let mut survey = Survey::default();
         samples.collect::<Vec<_>>().into_iter().for_each(|s| survey.merge(&Survey::of(s)));
         for id in layout.fragment_ids() {
@@ -212,7 +218,6 @@ impl<'a> Run<'a> {
             params,
             tune::Gathered { sum: &sum.0, unit, updates: conditions.stations },
         );
-        let step = bounded(step, params, (&sum, unit), self.settings.norm_bound);
         self.fragments[id.index()] = (params.stepped(&step, &sum.0, unit), step);
     }
 

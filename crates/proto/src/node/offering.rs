@@ -185,6 +185,7 @@ impl Node {
             sweep_s: seconds(self.period()) * layout.fragments as f32,
             sealed_sweeps: u64::from(layout.age(Round(0), next + u64::from(layout.fragments - 1)))
                 - 1,
+            fragments: layout.fragments,
             norm_bound: self.genesis.settings.norm_bound,
         };
         Some(if self.is_in_lockstep() { view.without_lag() } else { view })

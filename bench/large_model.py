@@ -27,8 +27,8 @@ from relaywood import _native
 
 LINKS_MBIT = [500.0, 500.0, 500.0, 20.0]
 LEAF = 3
-#: On a grid this fine, four stations' sums are as wide as those of 640 on theirs: ten steps.
-GRID = 0.2
+#: On a grid this fine, four stations' sums are as wide as those of 640 on theirs: 5.4 bits.
+GRID = 0.18
 
 
 def build(layers: int) -> tuple[nn.Module, torch.optim.Optimizer]:

@@ -185,35 +185,21 @@ pub struct Station {
 
 impl Station {
     /// Reads the disk, starts listening, and sets about joining the run.
-    pub fn start(mut config: Config) -> Result<Station> {
+    pub fn start(config: Config) -> Result<Station> {
         let genesis = config.genesis.clone();
         let roster = config.excerpt.as_ref().map_or(&genesis.roster, |seen| &seen.books.roster);
         let id = roster.find(&config.identity.public_key());
         let id = id.ok_or_else(|| Error::NotOnRoster(genesis.name.clone()))?;
-        let mut state = State::lock(&config.state, genesis.digest(), id)?;
-        let layout = genesis.settings.layout.clone();
-        let shared = Arc::new(Shared {
-            node: Mutex::new(restore_node(&mut config, id, &mut state)?),
-            work: layout.fragment_ids().map(|f| Mutex::new(Work::new(&layout, f))).collect(),
-            counts: Mutex::default(),
-            traffic: Arc::default(),
-            started: Instant::now(),
-            stop: Notify::new(),
-            stirred: Notify::new(),
-            stopped: AtomicBool::new(false),
-        });
+        let state = State::lock(&config.state, genesis.digest(), id)?;
 
-        let monitor = Mutex::new(Monitor::start(&mut config, id, &shared)?);
         let (ready, is_ready) = mpsc::sync_channel(1);
-        let ending = Ending(shared.clone());
-        let run = move || run_driver(config, id, state, ending.share(), ready);
+        let run = move || run_station(config, id, state, ready);
         let thread = thread::Builder::new().name("station".to_owned()).spawn(run);
-        let thread = Mutex::new(Some(thread.map_err(Error::Threads)?));
-        let station = Station { id, shared, thread, monitor };
-        match is_ready.recv() {
-            Ok(()) => Ok(station),
-            Err(_) => Err(station.stop().err().unwrap_or(Error::Stopped)),
-        }
+        let thread = thread.map_err(Error::Threads)?;
+        let Ok((shared, monitor)) = is_ready.recv() else {
+            return Err(thread.join().ok().and_then(Result::err).unwrap_or(Error::Stopped));
+        };
+        Ok(Station { id, shared, thread: Mutex::new(Some(thread)), monitor: Mutex::new(monitor) })
     }
 
     /// The station's place in the roster.
@@ -301,12 +287,6 @@ impl Drop for Station {
 /// Tells the handles when the station's thread ends, however it ends.
 struct Ending(Arc<Shared>);
 
-impl Ending {
-    fn share(&self) -> Arc<Shared> {
-        self.0.clone()
-    }
-}
-
 impl Drop for Ending {
     fn drop(&mut self) {
         self.0.stopped.store(true, Ordering::Release);
@@ -335,19 +315,34 @@ fn restore_node(config: &mut Config, me: StationId, state: &mut State) -> Result
     Ok(node?)
 }
 
-fn run_driver(
-    config: Config,
+/// The model is loaded on the thread that will go on replacing it. An allocator keeps a pool for each
+/// thread, and what was freed in another's would stay resident: up to eight bytes a parameter.
+fn run_station(
+    mut config: Config,
     me: StationId,
-    state: State,
-    shared: Arc<Shared>,
-    ready: mpsc::SyncSender<()>,
+    mut state: State,
+    ready: mpsc::SyncSender<(Arc<Shared>, Option<Monitor>)>,
 ) -> Result<()> {
+    let layout = config.genesis.settings.layout.clone();
+    let shared = Arc::new(Shared {
+        node: Mutex::new(restore_node(&mut config, me, &mut state)?),
+        work: layout.fragment_ids().map(|f| Mutex::new(Work::new(&layout, f))).collect(),
+        counts: Mutex::default(),
+        traffic: Arc::default(),
+        started: Instant::now(),
+        stop: Notify::new(),
+        stirred: Notify::new(),
+        stopped: AtomicBool::new(false),
+    });
+    let _ending = Ending(shared.clone());
+    let monitor = Monitor::start(&mut config, me, &shared)?;
+
     let mut builder = tokio::runtime::Builder::new_current_thread();
     // Blocking threads only look up host names.
     let runtime = builder.enable_all().max_blocking_threads(4).build().map_err(Error::Threads)?;
     let result = runtime.block_on(async {
-        let driver = Driver::new(config, me, state, shared)?;
-        ready.send(()).ok();
+        let driver = Driver::new(config, me, state, shared.clone())?;
+        ready.send((shared, monitor)).ok();
         // A task is woken without a system call. The future given to `block_on` is not.
         tokio::spawn(driver.run()).await.unwrap_or(Err(Error::Stopped))
     });

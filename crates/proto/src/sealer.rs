@@ -353,7 +353,9 @@ impl Sealer {
         let for_learning = micros(tune::sweep_s(survey) / fragments);
         let share = if settings.layout.is_large() { LARGE_LINK_SHARE } else { LINK_SHARE };
         let for_links = (self.round_bytes * 8.0 / desk.bottleneck_mbit / share) as Micros;
-        let for_window = micros(survey.loop_s(0.9)) / ROUNDS_PER_LOOP;
+        // With a large model, a long loop is a station that is catching up. Nobody waits for that.
+        let loop_s = if settings.layout.is_large() { 0.0 } else { survey.loop_s(0.9) };
+        let for_window = micros(loop_s) / ROUNDS_PER_LOOP;
         // A bound that the user set in sweeps must not catch stations for being slow.
         let lag_s = survey.step_s(0.98) + survey.loop_s(0.9);
         let for_bound = settings

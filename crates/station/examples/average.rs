@@ -85,6 +85,8 @@ fn found(places: &[String], grid: f32, weights: &[f32]) -> Result<Genesis> {
     let settings = Settings {
         lockstep: Some(Lockstep { steps: 1000, speed: 1.0, memory: 1.0 }),
         grid: Some(grid),
+        // The default follows the weights, which are zeros here, and would clip the vectors.
+        norm_bound: 1e6,
         ..Settings::new(weights, &[[weights.len(), 1]], &roster, 0.1, 86_400.0)
     };
     Ok(Genesis::new("average".to_owned(), settings, roster, weights, |_| true))

@@ -14,7 +14,7 @@ update will reach in time. Stations' clocks cannot be assumed to agree.
    delay and clock offset together, so neither need be known. Chosen.
 
 With 300 stations, 24 hops across and no faults, delivery took 331 ms at the median and 406 ms at p99.
-The network alone needs about 280 ms of that (in, commit, out).
+For the deepest stations the network alone needs about 270 ms (in, commit, out).
 
 ## What went wrong
 

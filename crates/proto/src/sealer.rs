@@ -358,10 +358,10 @@ impl Sealer {
         let for_window = micros(loop_s) / ROUNDS_PER_LOOP;
         // A bound that the user set in sweeps must not catch stations for being slow.
         let lag_s = survey.step_s(0.98) + survey.loop_s(0.9);
-        let for_bound = settings
-            .staleness_bound
-            .filter(|bound| *bound > 4)
-            .map_or(0, |bound| micros(1.25 * lag_s / (bound - 3) as f32 / fragments));
+        let for_bound = settings.staleness_bound.filter(|bound| *bound > 1).map_or(0, |bound| {
+            let spare = (bound / 2).min(3);
+            micros(1.25 * lag_s / (bound - spare) as f32 / fragments)
+        });
         let chosen = for_learning.max(for_links).max(for_window).max(for_bound).max(MIN_PERIOD);
         // If pings queue all over the tree, the relays are short of time, and have more with fewer rounds.
         let for_relays =

@@ -13,6 +13,8 @@ use crate::{Amendment, Chain, Micros, Roster, SECOND, Settings, StationId};
 
 /// How long a member may be away before it is replaced. Most restarts take less.
 const GONE: Micros = 25 * SECOND;
+/// The same, when several are away at once and the majority is wearing thin.
+const AWAY: Micros = 6 * SECOND;
 
 fn size(settings: &Settings, roster: &Roster) -> usize {
     let relays = roster.iter().filter(|(id, _)| roster.may_relay(*id)).count();
@@ -85,7 +87,6 @@ impl Watch {
         is_alive: &impl Fn(StationId) -> bool,
     ) -> Option<Move> {
         let seats = &tip.books().council;
-        let gone = GONE.max(10 * Micros::from(tip.head()?.period_us));
         self.seats.retain(|id, _| seats.contains(id));
         for &id in seats {
             let matched = progress.get(raft_id(id)).map_or(0, |progress| progress.matched);
@@ -97,6 +98,10 @@ impl Watch {
             }
             seat.matched = matched;
         }
+        let ten_rounds = 10 * Micros::from(tip.head()?.period_us);
+        let is_away = |seat: &&Seat| now - seat.well_at > AWAY.max(ten_rounds);
+        let hurry = self.seats.values().filter(is_away).count() > 1;
+        let gone = if hurry { AWAY } else { GONE }.max(ten_rounds);
         let leaving = &tip.books().mandate.leaving;
         let (well, lost): (Vec<_>, Vec<_>) = (seats.iter())
             .partition(|id| now - self.seats[id].well_at <= gone && !leaving.contains_key(id));

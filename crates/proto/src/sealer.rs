@@ -276,7 +276,9 @@ impl Sealer {
     /// Enough open rounds for the most distant station to reach one.
     fn window(&self, report: &Report) -> u64 {
         let reach = self.schedule.at + micros(1.25 * report.survey.loop_s(1.0).min(86_400.0));
-        (self.schedule.first_open(reach).since(self.schedule.round) + 3).min(MAX_WINDOW)
+        // Restarts and new sponsors wait out the window, so one of long rounds is kept to a usual loop.
+        let most = (30 * SECOND / self.schedule.period).max(ROUNDS_PER_LOOP * 3 / 2) as u64;
+        (self.schedule.first_open(reach).since(self.schedule.round) + 3).min(most).min(MAX_WINDOW)
     }
 
     /// Terms to announce, if they have changed enough and the last change has come into force.

@@ -58,10 +58,10 @@ fn a_member_that_knows_its_log_is_short_votes_for_none_as_short() {
 fn a_deposed_leader_cannot_admit_a_member() {
     let power_cut = |loss| Harm::Crash { loss, silent: true };
     let faults = vec![
-        fault(4_999, 9_950, &[0], CUT_OFF),
-        fault(5_000, 12_000, &[0], Harm::Pause),
-        fault(9_900, 20_000, &[2], power_cut(Loss::Unsynced)),
-        fault(9_900, 12_001, &[1], power_cut(Loss::Recent(6 * SECOND))),
+        fault(4_999, 7_600, &[0], CUT_OFF),
+        fault(5_000, 7_700, &[0], Harm::Pause),
+        fault(7_500, 20_000, &[2], power_cut(Loss::Unsynced)),
+        fault(7_500, 7_695, &[1], power_cut(Loss::Recent(3 * SECOND))),
     ];
     assert_eq!(council_of(3, faults).run().unwrap().disks_lost, 1);
 }
@@ -70,10 +70,10 @@ fn a_deposed_leader_cannot_admit_a_member() {
 /// commit a seal, while 1, 3 and 4 commit another.
 #[test]
 fn an_acknowledgement_that_was_forgotten_commits_nothing_later() {
-    for split_ms in (6_200..7_600).step_by(100) {
+    for split_ms in (6_300..7_000).step_by(50) {
         let faults = vec![
             fault(5_000, 5_500, &[2, 3, 4], crash(Loss::Unsynced)),
-            fault(5_150, 10_000, &[0], Harm::Pause),
+            fault(5_150, 9_480, &[0], Harm::Pause),
             fault(5_160, 5_500, &[1], crash(Loss::Recent(SECOND))),
             fault(split_ms, 12_000, &[0, 2], CUT_OFF),
         ];

@@ -58,7 +58,7 @@ fn a_member_that_knows_its_log_is_short_votes_for_none_as_short() {
 fn a_deposed_leader_cannot_admit_a_member() {
     let power_cut = |loss| Harm::Crash { loss, silent: true };
     let faults = vec![
-        fault(4_999, 7_600, &[0], CUT_OFF),
+        fault(4_999, 7_600, &[0], Harm::Partition { inward: true, outward: false }),
         fault(5_000, 7_700, &[0], Harm::Pause),
         fault(7_500, 20_000, &[2], power_cut(Loss::Unsynced)),
         fault(7_500, 7_695, &[1], power_cut(Loss::Recent(3 * SECOND))),

@@ -1,0 +1,70 @@
+# What the simulator found
+
+The protocol met the simulator before it met a socket, and passed 196 of its first 200 seeds. No seed
+has found an update counted twice or a wrong sum. One bug lost accepted updates, at the close of a run.
+One seed forked a run, and showed a limit that had not been written down. The rest stopped or starved
+a cluster for good, or for longer than the 60 s allowed. Most needed two or three faults at once.
+
+Each seed below failed at the time and is in `crates/sim/tests/seeds.rs`, though it takes another course
+now. RESULT
+
+## Lost or wrong
+
+| seed | symptom | cause | fix |
+| --- | --- | --- | --- |
+| 2493, 2582 | The run closed with an accepted update unsealed | The leader took a few empty rounds to mean that nothing waited. An update can wait longer than that for room under the cap | Reports say whether anything waits. After the operator's order to finish, such a claim is honoured for 40 s, as a liar could make it for ever |
+| 14026 | Two seals for round 1 | The run was founded with one member and grew to three. The founder's disk was rolled back to when it was the only voter | None. With its peers out of reach it cannot tell this from its first start. It is a documented limit, and seeds now wipe that disk instead |
+
+## The council
+
+| seed | symptom | cause | fix |
+| --- | --- | --- | --- |
+| 122 | Panic in the Raft library | A lone voter with a stalled disk stood down, stood again, and won with its log unsynced | Stand only with a synced log |
+| 1557 | Elections for ever | The library's random timeout was replaced by a fixed order, so that seeds replay. Two members that disagreed on who led last held the same rank | A seeded extra wait after a split vote |
+| 1129, 1350 | The same, with two voters | The first fix applied to candidates, and a loser among two is a follower at once | Apply it to whoever stood in this term |
+| 1930 | No leader after a disk stall | One stall filled the record of sync times, the election timeout grew to match, and with no leader nothing was written to correct it | One sample for each stall, and a cap |
+| 4293 | The member with the longest log never stood | Its books had been saved a round ahead of its fragment, so it was not whole. Only a leader could commit the missing round | Stand if the log can rebuild the model |
+| 1065 | Members never answered each other | A wiped member had the founding books, and ignored a newer member. It could catch up only from a station with a leader | Catch up from anyone who is ahead |
+| 14194 | The same | Everyone who was ahead hung below it, and a station cannot attach to its own child | Leave a parent that is cut off and behind |
+| 4150 | A leader that could commit nothing | Its one follower needed a fragment, and had newer books than its parent | Look for another donor |
+| 4520 | Two healthy voters, and no leader | One had missed two removals, and waited for answers from the old voters | Use the voters of whoever knows most |
+| 30760 | Three voters, one wiped, and no leader | The third's promotion had committed, but commit marks were saved only with the next entry | Save that mark at once |
+| 1360 | The lead passed back and forth | The operator had dismissed two members, and each handed over to the other | Other leavers go before the leader |
+
+Reading the first of these showed that a dead voter was removed before its successor joined, which took a
+council of three through two. It is now the other way round.
+
+## Starvation and delay
+
+| seed | symptom | cause | fix |
+| --- | --- | --- | --- |
+| 224 | One update waited until it was stale | The cap fell by 30% at each change of terms, and a logged update no longer fitted | It falls by a quarter, at most once in a staleness bound |
+| 5120 | Whole branches starved | After a clock jump, parcels seemed to take seconds. Children were told to aim beyond the horizon, and so sent nothing that could correct the figure | A cap on that allowance |
+| 373, 2113, 5347, 16776, 21279 | Restarted and partly trusted stations idle for a minute or more | An outage was measured as a long loop. That opened up to 128 rounds, and lengthened them. Open rounds cannot be closed, and a restart or a new sponsor waits them all out | A burst of late seals is one sample; a seal opens at most 6 rounds; long rounds get a window of at most 36; a quickening is brought forward |
+| 3047, 4407 | Deep stations missed most rounds for seconds | Rounds were shortened a little each time, faster than the news travelled | A shorter period is announced ahead |
+| 12688 | A leaf's backlog was dropped four times in five | It counted its savings from an offer of refusals, of which its parent took no note | Both open the budget alike |
+| 7347, 11742, 21441 | An honest station in quarantine | The operator had made it a leaf, and it still spoke as a relay | Those messages are dropped, and are no offence |
+| 2390, 3933 | A member rejected its own log | Old seals were checked against the signer's present trust | Check only its key; the marks vouch for the result |
+| 186 | A finished run never closed | A liar in quarantine counted as a station with updates waiting | The order to finish overrides that |
+
+The third row came back four times. Each fix dealt with one way in, and the weakness remains: the wait
+after a restart is as long as the worst delay that anyone has reported lately.
+
+## Where the simulator was wrong
+
+Each of these changed a test after it had failed, so each is listed.
+
+- **A slow link outlived its fault** (seed 68). Transfer times were fixed when a message was queued, at the
+  slow rate. They now speed up when the fault ends.
+- **`cut_off` judged a station that had restarted behind the partition** (seed 12). Such a station waits
+  for the leader's horizon before it accepts anything. That is by design, and is a limit of promise 2.
+- **Three seats were taken for three voters** (seed 443), so a disk was wiped in a council of two.
+- **`honest` excuses a rejection over rights** when the operator changes that station's trust.
+- **Greedy trainers run with `scrutiny` off.** They push at the cap for ever, to test the norm bound, and
+  that is the very attack that scrutiny was later added to catch.
+- **A lone founder's old disk**, above.
+
+## Speed
+
+A quarter of a node's time went to finding quantiles of recent delays, so those are kept sorted now,
+for real stations too. Most of what is left is pings and heartbeats.

@@ -77,7 +77,10 @@ impl Guest {
     }
 
     pub fn note_parcel(&mut self, now: Micros, sent_at: Micros) {
-        if let Some(usual) = self.ping_delays.quantile(0.5) {
+        if let Some(median) = self.ping_delays.quantile(0.5) {
+            // After a clock jump the pings are as late as the parcels, and the median is slow to say so.
+            let jumped = self.ping_delays.latest().filter(|delay| *delay > median + SECOND / 2);
+            let usual = jumped.unwrap_or(median);
             self.parcel_extras.push(now, now - sent_at - usual);
         }
     }

@@ -107,6 +107,10 @@ impl Recent {
         self.by_age.len() == Self::KEPT
     }
 
+    pub fn latest(&self) -> Option<Micros> {
+        self.by_age.back().copied()
+    }
+
     /// The least of the last few samples. It follows a lasting change quickly, and ignores a stall.
     pub fn lately(&self) -> Option<Micros> {
         self.by_age.iter().rev().take(5).min().copied()

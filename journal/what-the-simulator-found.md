@@ -6,7 +6,7 @@ One seed forked a run, and showed a limit that had not been written down. The re
 a cluster for good, or for longer than the 60 s allowed. Most needed two or three faults at once.
 
 Each seed below failed at the time and is in `crates/sim/tests/seeds.rs`, though it takes another course
-now. RESULT
+now.
 
 ## Lost or wrong
 
@@ -40,6 +40,7 @@ council of three through two. It is now the other way round.
 | --- | --- | --- | --- |
 | 224 | One update waited until it was stale | The cap fell by 30% at each change of terms, and a logged update no longer fitted | It falls by a quarter, at most once in a staleness bound |
 | 5120 | Whole branches starved | After a clock jump, parcels seemed to take seconds. Children were told to aim beyond the horizon, and so sent nothing that could correct the figure | A cap on that allowance |
+| 12070 | Rounds grew to 2.6 s and stayed there | The same jump. The cap was counted in rounds, and rounds lengthened to fit the delay that it allowed | A parcel is timed against the latest ping when that has leapt |
 | 373, 2113, 5347, 16776, 21279 | Restarted and partly trusted stations idle for a minute or more | An outage was measured as a long loop. That opened up to 128 rounds, and lengthened them. Open rounds cannot be closed, and a restart or a new sponsor waits them all out | A burst of late seals is one sample; a seal opens at most 6 rounds; long rounds get a window of at most 36; a quickening is brought forward |
 | 3047, 4407 | Deep stations missed most rounds for seconds | Rounds were shortened a little each time, faster than the news travelled | A shorter period is announced ahead |
 | 12688 | A leaf's backlog was dropped four times in five | It counted its savings from an offer of refusals, of which its parent took no note | Both open the budget alike |
@@ -47,7 +48,7 @@ council of three through two. It is now the other way round.
 | 2390, 3933 | A member rejected its own log | Old seals were checked against the signer's present trust | Check only its key; the marks vouch for the result |
 | 186 | A finished run never closed | A liar in quarantine counted as a station with updates waiting | The order to finish overrides that |
 
-The third row came back four times. Each fix dealt with one way in, and the weakness remains: the wait
+The fourth row came back four times. Each fix dealt with one way in, and the weakness remains: the wait
 after a restart is as long as the worst delay that anyone has reported lately.
 
 ## Where the simulator was wrong

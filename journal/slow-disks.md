@@ -28,3 +28,10 @@ when the leader really has gone. 2,000 ordinary seeds passed before and after.
 The real runs still broke the delivery bound, for another reason. The horizon had moved some 60 rounds out
 while rounds took 100 ms, and rounds then grew to 1.1 s. Partly trusted leaves that had changed sponsor had to
 wait out that horizon, and offered nothing for a minute after the disks were well again.
+
+Holding rounds short while the horizon is far did not cure that: one of two runs still broke the bound, with
+deliveries of up to 85 s. Nor did making such a leaf wait ten windows before it returns to its planned parent
+(three of three broke it, at 55 to 82 s; not kept). Seals arrive in bursts of twenty, so leaves leave good
+parents for "no seals came" or "seals came too slowly", and every move costs them all the open rounds. Nothing
+was lost or duplicated in any of these runs. **This is open.** The likely cure is for the old sponsor to say
+which round it last took, so that the new one need not wait for the horizon.

@@ -10,6 +10,10 @@ use super::{Applied, Fact, Latest, Line, files};
 use crate::frame::{HEADER_LEN, Header, has_unwritten_sector};
 use crate::{Error, Result};
 
+/// Memory is set aside by these two numbers, so a line with more is taken for damage.
+const MAX_ORIGINS: u32 = 1 << 20;
+const MAX_VALUES: u32 = 1 << 22;
+
 /// The lines of a station's record, over all of its starts. It may be read while the station runs.
 ///
 /// An unfinished write just ends its file. Other damage gives an error, and reading goes on with the
@@ -117,6 +121,11 @@ impl FileReader {
             }
             Fact::Applied(applied) => Fact::Applied(Box::new(self.unpack_applied(*applied)?)),
             Fact::Start { station, incarnation, run } => Fact::Start { station, incarnation, run },
+            Fact::Accepted(logged) | Fact::Recovered(logged)
+                if logged.values.is_some() && logged.len > MAX_VALUES =>
+            {
+                return None;
+            }
             Fact::Accepted(logged) => Fact::Accepted(logged),
             Fact::Recovered(logged) => Fact::Recovered(logged),
             Fact::Settled { id, outcome } => Fact::Settled { id, outcome },
@@ -132,6 +141,9 @@ impl FileReader {
 
     fn unpack_applied(&mut self, packed: Applied<PackedManifest>) -> Option<Applied> {
         let manifest = self.latest.unpack(&packed.manifest).ok()?;
+        if manifest.last().is_some_and(|last| last.id.origin.0 >= MAX_ORIGINS) {
+            return None;
+        }
         self.latest.follow(&manifest);
         Some(Applied {
             round: packed.round,

@@ -124,6 +124,12 @@ impl Uplink {
         shun.fault = shun.fault.or(fault);
     }
 
+    /// Avoids a station that has sent something wrong. That is no accident, so it is for longer.
+    pub fn shun_liar(&mut self, now: Micros, station: StationId) {
+        self.shun(now, station, Some("the parent sent something wrong"));
+        self.shunned.entry(station).and_modify(|shun| shun.until = shun.until.max(now + 6 * SHUN));
+    }
+
     fn shun_on(&self, now: Micros, station: StationId) -> Option<Shun> {
         self.shunned.get(&station).copied().filter(|shun| now < shun.until)
     }

@@ -31,11 +31,11 @@ impl Node {
         self.chain.is_quarantined(child) || self.conduct.accuses(self.now, child)
     }
 
-    /// Checks the names in a child's parcel for an open round.
-    pub(super) fn check_names(&self, child: StationId, parcel: &Parcel) -> Result<(), Rejection> {
+    /// Checks the names in a neighbour's parcel.
+    pub(super) fn check_names(&self, peer: StationId, parcel: &Parcel) -> Result<(), Rejection> {
         let ids = || parcel.manifest.iter().map(|entry| entry.id);
-        let is_alone = parcel.manifest.len() <= MAX_OFFERED && ids().all(|id| id.origin == child);
-        if !is_alone && !self.chain.roster().is_trusted(child) {
+        let is_alone = parcel.manifest.len() <= MAX_OFFERED && ids().all(|id| id.origin == peer);
+        if !is_alone && !self.chain.roster().is_trusted(peer) {
             return Err(Rejection::Forbidden("a leaf that speaks for another origin"));
         }
         // An update is offered again only after its last round has been sealed without it.

@@ -84,6 +84,7 @@ impl Node {
         if !self.is_parent(peer, parcel.edge) || !in_range {
             return Ok(());
         }
+        self.check_names(peer, &parcel)?;
         let sum = self.unpack(&parcel)?;
         self.relay.tally_from_parent(round, &sum.vector);
         if let Some(terms) = self.chain.terms(round) {

@@ -269,3 +269,20 @@ fn bad_input_gets_one_error_with_its_cause() {
     limited.current_dir(&lab.0).args(["-c", "ulimit -n 64; exec \"$@\"", "sh", RELAYWOOD]);
     assert!(refusal(limited.args(lab.command().get_args())).contains("file descriptors"));
 }
+
+#[test]
+fn every_attack_by_a_leaf_leaves_the_promises_standing() {
+    let attacks = ["scale", "nan", "flip", "replay", "forge", "garbage", "drop"];
+    let attack =
+        |name| fault(1.0, 99.0, "hostile", "'partly-trusted:1'", &format!("attack = '{name}'"));
+    let lab = Lab::new(8, 14, &format!("partly_trusted = 0.5\n{}", attacks.map(attack).concat()));
+    let report = lab.run(&["--no-baseline"]);
+    let quarantines = report["quarantines"].as_array().unwrap();
+    assert!(quarantines.iter().all(|spell| spell["deserved"] == true));
+    for fault in report["faults"].as_array().unwrap() {
+        // Flipping is within the rules, and a leaf that drops only silences itself.
+        let breaks_rules = fault["attack"] != "flip" && fault["attack"] != "drop";
+        let caught = quarantines.iter().any(|spell| spell["station"] == fault["stations"][0]);
+        assert!(caught || !breaks_rules, "{fault}");
+    }
+}

@@ -1,7 +1,7 @@
 //! A small, sound run is made up, and then doctored. Each lie must be caught by its checker.
 
 use relaywood_optim::Scale;
-use relaywood_proto::{Entry, FragmentId, Incarnation, Round, Terms, UpdateId, Verdict};
+use relaywood_proto::{Amendment, Entry, FragmentId, Incarnation, Round, Terms, UpdateId, Verdict};
 use relaywood_station::record::{Applied, Fact, Line, Logged};
 
 use super::*;
@@ -278,4 +278,18 @@ fn each_other_promise_can_be_broken_alone() {
         lie(&mut run);
         assert_eq!(run.broken(), [name]);
     }
+}
+
+#[test]
+fn a_quarantine_is_deserved_only_after_an_attack() {
+    let mut run = sound_run();
+    run.reseal(50, |seal| seal.amendments.push(Amendment::Quarantine(StationId(2))));
+    run.reseal(90, |seal| seal.amendments.push(Amendment::Release(StationId(2))));
+    run.strike(Kind::Hostile, 1, 1, 20);
+    run.strike(Kind::Hostile, 2, 6, 20);
+    assert_eq!(run.broken(), ["quarantine"]);
+
+    run.strike(Kind::Hostile, 2, 4, 5);
+    assert!(run.audit().passed());
+    assert!(run.audit().quarantines[0].end_s.is_some());
 }

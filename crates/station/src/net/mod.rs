@@ -5,6 +5,8 @@ mod desk;
 mod door;
 mod greeting;
 mod lanes;
+#[cfg(test)]
+mod tests;
 mod tls;
 mod transport;
 

@@ -1,0 +1,209 @@
+//! One real node, which leads and sponsors, against a leaf that the test plays message by message.
+
+use std::sync::Arc;
+
+use relaywood_optim::Sample;
+use relaywood_proto::{
+    Digest, EdgeId, Entry, Event, Genesis, Incarnation, Keys, Lane, Link, MS, Message, Micros,
+    Node, NodeConfig, Output, Parcel, Ping, PublicKey, Roster, Round, Settings, Signature, Station,
+    StationId, Terms, Trust, UpdateId, Vector, Verdict, founding_writes,
+};
+
+const LEN: usize = 64;
+const SPONSOR: StationId = StationId(0);
+const LEAF: StationId = StationId(1);
+const EDGE: EdgeId = EdgeId(1);
+const ROUND_MS: u32 = 100;
+
+struct TrustingKeys;
+
+impl Keys for TrustingKeys {
+    fn sign(&self, _: &Digest) -> Signature {
+        Signature::default()
+    }
+
+    fn verify(&self, _: &PublicKey, _: &Digest, _: &Signature) -> bool {
+        true
+    }
+}
+
+struct Bench {
+    node: Node,
+    now: Micros,
+    /// The leaf's updates that have been sealed.
+    sealed: Vec<UpdateId>,
+    rejected: usize,
+    pulses: usize,
+    hang_ups: usize,
+}
+
+fn id(incarnation: u32, sequence: u32) -> UpdateId {
+    UpdateId { origin: LEAF, incarnation: Incarnation(incarnation), sequence }
+}
+
+fn genesis() -> Genesis {
+    let station = |(i, trust): (u8, Trust)| Station {
+        name: i.to_string(),
+        key: PublicKey([i; 32]),
+        region: 0,
+        address: Some(String::new()),
+        link_mbit: 100.0,
+        trust,
+    };
+    let roster = Roster([(0, Trust::Full), (1, Trust::Partial)].map(station).into());
+    let mut settings = Settings::new(&[1.0; LEN], &[[LEN, 1]], &roster, 0.1, 3600.0);
+    (settings.round_ms, settings.norm_bound) = (Some(ROUND_MS), 1e6);
+    Genesis::new("bench".into(), settings, roster, &[1.0; LEN], |_| true)
+}
+
+impl Bench {
+    fn new() -> Bench {
+        let genesis = Arc::new(genesis());
+        let disk = founding_writes(&genesis, SPONSOR);
+        let mut read = |file| {
+            disk.iter().filter(|write| write.file == file).flat_map(|w| w.records.clone()).collect()
+        };
+        let (keys, weights) = (Box::new(TrustingKeys), Some(&[1.0; LEN][..]));
+        let config = NodeConfig { genesis, me: SPONSOR, seed: 1, keys, weights };
+        let node = Node::new(config, &mut read, 0).unwrap();
+        let mut bench = Bench { node, now: 0, sealed: vec![], rejected: 0, pulses: 0, hang_ups: 0 };
+        bench.connect();
+        bench.wait(50);
+        bench.connect();
+        bench
+    }
+
+    fn connect(&mut self) {
+        self.node.handle_connected(self.now, Link::In(LEAF));
+        self.say(Message::Attach { edge: EDGE, round: self.node.chain().round() });
+    }
+
+    fn say(&mut self, message: Message) {
+        self.node.handle_message(self.now, Link::In(LEAF), message);
+        while let Some(output) = self.node.poll_output() {
+            self.carry_out(output);
+        }
+    }
+
+    fn carry_out(&mut self, output: Output) {
+        match output {
+            Output::Write(ticket, _) => self.node.handle_synced(self.now, ticket),
+            Output::Cut(cut) => {
+                self.node.handle_update(self.now, cut, self.node.chain().round(), vec![1; LEN]);
+            }
+            Output::Send(_, Message::Pulse(_)) => self.pulses += 1,
+            Output::Send(link, message) if message.lane() == Lane::Bulk => {
+                self.node.handle_sent(self.now, link);
+            }
+            Output::HangUp(_) => self.hang_ups += 1,
+            Output::Event(Event::Rejected { .. }) => self.rejected += 1,
+            Output::Event(Event::Applied { manifest, .. }) => {
+                self.sealed.extend(manifest.iter().map(|e| e.id).filter(|id| id.origin == LEAF));
+            }
+            _ => {}
+        }
+    }
+
+    fn ping(&mut self) {
+        self.say(Message::Ping(Ping { sent_at: self.now, tie: Some((EDGE, Box::default())) }));
+    }
+
+    fn wait(&mut self, rounds: u32) {
+        // Steps as slow as this make the cap many times the allowance.
+        let sample = Sample { step_s: 1.0, norm: 1.0, loss: 1.0, ..Sample::default() };
+        for _ in 0..4 * rounds {
+            self.now += Micros::from(ROUND_MS) * MS / 4;
+            self.node.handle_sample(self.now, sample);
+            self.ping();
+        }
+    }
+
+    fn next_round(&self) -> (Round, Terms) {
+        let round = self.node.chain().round() + 2;
+        (round, self.node.chain().terms(round).expect("the round is open"))
+    }
+
+    /// Offers a vector of about this norm, in grid steps, and lets a round pass.
+    fn offer(&mut self, id: UpdateId, norm_steps: f64) {
+        let sum = Vector(vec![(norm_steps / (LEN as f64).sqrt()) as i32; LEN]);
+        self.say(Message::Parcel(Parcel {
+            edge: EDGE,
+            sent_at: self.now,
+            round: self.next_round().0,
+            manifest: [Entry { id, verdict: Verdict::Full }].into(),
+            checksum: sum.checksum(),
+            sum: sum.pack(),
+        }));
+        self.wait(1);
+    }
+
+    fn is_quarantined(&self) -> bool {
+        self.node.chain().is_quarantined(LEAF)
+    }
+}
+
+#[test]
+fn a_leaf_that_offers_its_cap_in_every_round_gets_one_allowance_a_sweep() {
+    let mut bench = Bench::new();
+    let terms = bench.next_round().1;
+    let (cap, allowance) = (terms.cap_steps(2), terms.allowance_steps(LEN));
+    assert!(cap > 10.0 * allowance);
+    for sequence in 0..400 {
+        // A new connection and a new edge start nothing afresh.
+        if sequence % 10 == 0 {
+            bench.connect();
+        }
+        bench.offer(id(1, sequence), cap);
+    }
+    let (spent, earned) = (bench.sealed.len() as f64 * cap, 400.0 * allowance);
+    assert!((0.8 * earned..earned + 1.01 * cap).contains(&spent), "{spent} of {earned}");
+    assert_eq!(bench.rejected, 0, "an honest station can overspend, so it is no offence");
+}
+
+#[test]
+fn a_repeat_offender_is_quarantined_and_later_released() {
+    let mut bench = Bench::new();
+    bench.offer(id(1, 0), 10.0);
+    bench.wait(3);
+    bench.offer(id(1, 0), 10.0);
+    bench.offer(UpdateId { origin: SPONSOR, ..id(1, 1) }, 10.0);
+    assert!(bench.rejected == 2 && !bench.is_quarantined());
+    bench.offer(id(1, 1), 1.1 * bench.next_round().1.cap_steps(2));
+    bench.wait(250);
+    bench.offer(id(1, 1), 10.0);
+    bench.wait(3);
+    assert!(bench.is_quarantined());
+    assert_eq!(bench.sealed, [id(1, 0)]);
+
+    bench.wait(60);
+    bench.offer(id(1, 1), 10.0);
+    bench.wait(3);
+    assert!(!bench.is_quarantined());
+    assert_eq!(bench.sealed, [id(1, 0), id(1, 1)]);
+}
+
+#[test]
+fn a_leaf_cannot_bloat_the_ledger_but_can_always_close_its_gaps() {
+    let mut bench = Bench::new();
+    (0..400).for_each(|count| bench.offer(id(count % 7, 2 * count), 10.0));
+    let spans =
+        |bench: &Bench| bench.node.chain().books().ledger.account(LEAF).unwrap().spans.len();
+    assert!((256..260).contains(&spans(&bench)), "{}", spans(&bench));
+
+    bench.offer(id(0, 1), 10.0);
+    bench.wait(3);
+    assert_eq!(bench.sealed.last(), Some(&id(0, 1)));
+}
+
+#[test]
+fn a_leaf_that_floods_is_hung_up_on_and_quarantined() {
+    let mut bench = Bench::new();
+    let before = bench.pulses;
+    for _ in 0..100 {
+        bench.connect();
+        (0..1000).for_each(|_| bench.ping());
+    }
+    assert!(bench.pulses - before <= 1024 && bench.hang_ups >= 99);
+    bench.wait(3);
+    assert!(bench.is_quarantined());
+}

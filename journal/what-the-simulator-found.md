@@ -13,7 +13,7 @@ now.
 | seed | symptom | cause | fix |
 | --- | --- | --- | --- |
 | 2493, 2582 | The run closed with an accepted update unsealed | The leader took a few empty rounds to mean that nothing waited. An update can wait longer than that for room under the cap | Reports say whether anything waits. After the operator's order to finish, such a claim is honoured for 40 s, as a liar could make it for ever |
-| 14026 | Two seals for round 1 | The run was founded with one member and grew to three. The founder's disk was rolled back to when it was the only voter | None. With its peers out of reach it cannot tell this from its first start. It is a documented limit, and seeds now wipe that disk instead |
+| 14026 | Two seals for round 1 | The run was founded with one member and grew to three. The founder's disk was rolled back to when it was the only voter | None. With its peers out of reach it cannot tell this from its first start. It is a documented limit, and seeds now keep no copy of a disk from that time |
 
 ## The council
 
@@ -46,6 +46,7 @@ council of three through two. It is now the other way round.
 | 12688 | A leaf's backlog was dropped four times in five | It counted its savings from an offer of refusals, of which its parent took no note | Both open the budget alike |
 | 7347, 11742, 21441 | An honest station in quarantine | The operator had made it a leaf, and it still spoke as a relay | Those messages are dropped, and are no offence |
 | 2390, 3933 | A member rejected its own log | Old seals were checked against the signer's present trust | Check only its key; the marks vouch for the result |
+| 25971 | Over a thousand messages under way on one connection | A wiped station was sent every seal of the run, as all of them fitted in the 4 MB kept | At most 512 are kept for a small model; beyond that it gets the books |
 | 186 | A finished run never closed | A liar in quarantine counted as a station with updates waiting | The order to finish overrides that |
 
 The fourth row came back four times. Each fix dealt with one way in, and the weakness remains: the wait

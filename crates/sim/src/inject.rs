@@ -30,7 +30,13 @@ impl World {
 
     pub(crate) fn copy_disks(&mut self) {
         let now = self.now();
-        self.hosts.iter_mut().for_each(|host| host.disk.take_copy(now));
+        self.count_voters();
+        for id in self.ids() {
+            // A disk from when its station was the only voter says that it may seal alone.
+            if self.has_had_three_voters || self.genesis.council != [id] {
+                self.hosts[id.index()].disk.take_copy(now);
+            }
+        }
         if now < self.scenario.calm_at {
             self.agenda.add(now + self.dice.random_range(100 * MS..2 * SECOND), Action::CopyDisks);
         }
@@ -133,8 +139,6 @@ impl World {
         if loss == Loss::Unsynced || !self.may_lose_disk(id) {
             return Ok(());
         }
-        // A disk from when its station was the only voter says that it may seal alone.
-        let loss = if self.genesis.council == [id] { Loss::Everything } else { loss };
         let (now, disk) = (self.now(), &mut self.hosts[id.index()].disk);
         let since = if let Loss::Recent(age) = loss {
             disk.roll_back(now - age)

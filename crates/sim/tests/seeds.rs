@@ -27,7 +27,7 @@ fn the_seeds_that_found_bugs_still_pass() {
     let seeds = [
         122, 224, 373, 1065, 1129, 1350, 1360, 1557, 1930, 2113, 2390, 2493, 2582, 3047, 3933,
         4150, 4293, 4407, 4520, 5120, 7347, 11742, 12688, 14194, 16776, 21279, 21441, 30760, 5347,
-        186, 14026, 12070,
+        186, 14026, 12070, 25971,
     ];
     for seed in seeds {
         run_seed(seed).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));

@@ -19,11 +19,6 @@ impl Node {
         self.uplink.parent().is_some_and(|parent| parent.station == peer && parent.edge == edge)
     }
 
-    /// Whether a queue of sums is to be expected, and so is no sign of a slow link.
-    fn seals_come_in_bursts(&self) -> bool {
-        self.is_in_lockstep() && self.chain.layout().is_large()
-    }
-
     /// A leader rests by resigning, and until then has to serve.
     fn is_resting(&self) -> bool {
         self.strain.is_resting(self.now) && self.leadership.is_none()
@@ -153,7 +148,7 @@ impl Node {
         }
         if self.uplink.parent().is_some_and(|parent| parent.station == peer) {
             self.schedule = pulse.schedule.or(self.schedule);
-            if self.replica.is_whole(&self.chain) && !self.seals_come_in_bursts() {
+            if self.replica.is_whole(&self.chain) && !self.is_in_lockstep() {
                 // Seals that wait for our arithmetic say nothing of the link.
                 let excused = (8 * self.chain.layout().busy_time() / self.period()) as u64;
                 let ours = self.chain.round() + excused;
@@ -200,7 +195,8 @@ impl Node {
     pub(super) fn advance_tree(&mut self) {
         let whole = self.replica.is_whole(&self.chain);
         let (waiting, children) = self.children.note_backlogs(self.now, &self.effects);
-        if !self.seals_come_in_bursts() {
+        // A synchronous step's sums all queue at once, on any link.
+        if !self.is_in_lockstep() {
             self.strain.note_children(self.now, waiting, children);
         }
         if !self.is_serving() {

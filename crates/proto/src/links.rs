@@ -71,13 +71,15 @@ struct Peer {
 
 pub(crate) struct Links {
     peers: BTreeMap<StationId, Peer>,
+    /// The station at the start of the last rooted path that anyone told us of.
+    leader: Option<StationId>,
     /// How long a healthy peer may be too busy to answer.
     busy_time: Micros,
 }
 
 impl Links {
     pub fn new(busy_time: Micros) -> Links {
-        Links { peers: BTreeMap::new(), busy_time }
+        Links { peers: BTreeMap::new(), leader: None, busy_time }
     }
 
     /// Asks for a connection, pinged every `beat`. The wish must be renewed before each `advance`.
@@ -183,9 +185,20 @@ impl Links {
             peer.unanswered.retain(|sent_at| *sent_at > echo);
             peer.note_round_trip(now, now - echo);
         }
+        self.leader = pulse.path.first().copied().filter(|_| pulse.rooted).or(self.leader);
         let lead = pulse.round.0 as i64 - our_round.0 as i64;
         let lead_before = peer.answer.as_ref().map_or(0, |answer| answer.lead);
         peer.answer = Some(Answer { pulse, at: now, lead, lead_before, prompt });
+    }
+
+    /// Who led the council when we last heard.
+    pub fn leader(&self) -> Option<StationId> {
+        self.leader
+    }
+
+    /// Whether the last attempt to reach a peer came to nothing.
+    pub fn has_failed(&self, id: StationId) -> bool {
+        self.peers.get(&id).is_some_and(|peer| peer.failures > 0)
     }
 
     /// The latest pulse on the present connection.

@@ -243,7 +243,7 @@ impl Uplink {
         // be up yet. If all then dialled far and wide, the council would have no time left to elect.
         let urgent = self.edges > 0 && trouble != Some(Trouble::Stalled);
         let searched = now - self.searching_since.unwrap_or(now);
-        let width = KEPT_WARM
+        let mut width = KEPT_WARM
             + match urgent {
                 true => (searched / (120 * MS)) as usize,
                 false => (1 + searched / SECOND).ilog2() as usize,
@@ -256,7 +256,10 @@ impl Uplink {
             match *choice {
                 // A station that we had to leave is no fallback, and its link may be glad of the quiet.
                 Choice::Station(id) if self.shun_on(now, id).is_some() && searched < DESPERATE => {}
-                Choice::Station(id) => candidates.push((id, false)),
+                Choice::Station(id) => {
+                    candidates.push((id, false));
+                    width += usize::from(self.edges > 0 && links.has_failed(id));
+                }
                 Choice::Council => asks_council = true,
             }
         }
@@ -267,12 +270,14 @@ impl Uplink {
                 !links.is_silent(now, *id) && links.answer(*id).is_some_and(claims)
             };
             candidates.extend(council.iter().filter(|id| leads(id)).map(|id| (*id, false)));
-            // Only the stations near the centre keep in touch with every member. The others try them in turn.
+            // Only the stations near the centre keep in touch with every member. The others try the
+            // last leader that they heard of, and the rest in turn.
             let central = self.choices.len() <= KEPT_WARM + 1;
             let turn = self.me.index() + (searched / DESPERATE) as usize;
             let asked = council.iter().cycle().skip(turn % council.len().max(1));
             let asked = asked.take(if central { council.len() } else { 1 });
-            candidates.extend(asked.filter(|id| !leads(id)).map(|id| (*id, true)));
+            let rumoured = council.iter().filter(|id| !central && links.leader() == Some(**id));
+            candidates.extend(asked.chain(rumoured).filter(|id| !leads(id)).map(|id| (*id, true)));
         }
         if searched > 3 * DESPERATE && (urgent || searched > 10 * DESPERATE) {
             // The council that we know of may be long gone. Try the whole roster, a few at a time.

@@ -303,12 +303,18 @@ impl Uplink {
         let current = self.parent.map(|parent| parent.station);
         let current_place = candidates.iter().position(|(id, _)| Some(*id) == current);
         let lacks_donor = !situation.whole && (current.is_none() || self.has_outrun_parent(links));
+        // A new sponsor waits out the open rounds. When those are long, so is a leaf's patience.
+        let open =
+            situation.chain.horizon().since(situation.chain.round()) as Micros * situation.period;
+        let is_leaf = !situation.chain.roster().is_trusted(self.me);
+        if is_leaf && current.is_some() && now - since < (open - 2 * SECOND) / 4 {
+            return None;
+        }
         // Each move keeps a partly trusted station from offering for a moment, so it makes fewer.
         let is_settled = |parent: Parent| {
             now - parent.since > 4 * SHUN || situation.chain.latest_terms().is_none()
         };
-        let may_return =
-            situation.chain.roster().is_trusted(self.me) || self.parent.is_some_and(is_settled);
+        let may_return = !is_leaf || self.parent.is_some_and(is_settled);
         let trailing_lead = self.trailing_lead(now, situation, links);
 
         for (place, &(station, last_resort)) in candidates.iter().enumerate() {

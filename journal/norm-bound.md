@@ -25,3 +25,7 @@ model the last read can be worked out from the sealed state. Seconds to the pass
 | --- | --- | --- |
 | the default, about 12 | 57, 50, 66 | 57, 46, 64 |
 | about 0.9 | 112, 116, 126 | 59, 52, 64 |
+
+With the change limited, the sealed step no longer needs so small a share. It is now half, and the default
+bound is half the first weights' norm. With 60 stations in a deep tree and a bound of 0.5, a 50 s run ended
+at 68.8% under the first fix and at 75.7% now (one seed; 76.5% with the default bound).

@@ -7,7 +7,7 @@ use relaywood_optim::{Params, Step};
 
 use crate::{Rejection, Seal, Vector};
 
-const STEP_SHARE: f32 = 0.25;
+const STEP_SHARE: f32 = 0.5;
 /// The share of a limit that is aimed for, so that rounding cannot cross it.
 const LEEWAY: f32 = 0.99;
 

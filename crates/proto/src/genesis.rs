@@ -107,9 +107,9 @@ impl Settings {
             sync_rate,
             adam_rate: None,
             planned_s,
-            // A sealed step gets a quarter of this: far more than an honest round needs, and far less
+            // A sealed step gets half of this: far more than an honest round needs, and far less
             // than would erase the model.
-            norm_bound: norm.max(4.0),
+            norm_bound: (norm / 2.0).max(2.0),
             staleness_bound: None,
             refuse_after: None,
             grid: None,

@@ -322,6 +322,8 @@ impl Uplink {
                 continue;
             };
             let Answer { pulse, at, lead, lead_before, prompt } = answer;
+            // One answer is not enough: seals that resume reach some stations a moment before others.
+            let lasting_lead = *lead.min(lead_before);
             let shun = self.shun_on(now, station);
             let faulty = shun.is_some_and(|shun| shun.fault.is_some());
             let fit =
@@ -344,14 +346,11 @@ impl Uplink {
                 Some(Trouble::Orphaned) if available => ("it was the best parent in reach", false),
                 Some(Trouble::Silent) if available => ("the parent fell silent", true),
                 Some(Trouble::Faulty(fault)) if available => (fault, true),
-                // One answer is not enough: seals that resume reach some stations a moment before others.
-                Some(Trouble::Stalled) if available && lead.min(lead_before) >= &2 => {
-                    ("no seals came", true)
-                }
+                Some(Trouble::Stalled) if available && lasting_lead >= 2 => ("no seals came", true),
                 Some(Trouble::Stalled) if available && has_our_fragments => {
                     ("the parent was behind our books", false)
                 }
-                None if healthy && trailing_lead.is_some_and(|limit| *lead >= limit) => {
+                None if healthy && trailing_lead.is_some_and(|limit| lasting_lead >= limit) => {
                     self.trailing_moves += 1;
                     ("seals came too slowly", true)
                 }

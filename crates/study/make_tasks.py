@@ -111,7 +111,9 @@ def main():
         "labels": drawn(clusters(skewed_labels())),
         "shift": drawn(teacher()),
         "one-class": drawn(clusters(one_label, features=20, per_class=8, spread=1.0)),
-        "unequal": drawn(clusters(skewed_labels(), spread=1.5), lambda: int(2 ** rng.uniform(3, 12))),
+        "unequal": drawn(
+            clusters(skewed_labels(), spread=1.5), lambda: int(2 ** rng.uniform(3, 12))
+        ),
         "raw-units": drawn(raw_units()),
         "wide": drawn(wide()),
         "noisy": drawn(mapped(clusters(skewed_labels(), spread=1.5), mislabelled), lambda: 128),

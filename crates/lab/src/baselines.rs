@@ -13,7 +13,7 @@ use crate::scenario::Scenario;
 pub const MARGIN: f32 = 1.0;
 /// Gossip is run unasked if one rate costs at most this many parameters × rows: about a minute of
 /// one core.
-const GOSSIP_BUDGET: f64 = 5e11;
+const GOSSIP_BUDGET: f64 = 3e11;
 
 /// A baseline at its best rate.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -302,6 +302,8 @@ impl Uplink {
         let desperate = now - since >= DESPERATE;
         let current = self.parent.map(|parent| parent.station);
         let current_place = candidates.iter().position(|(id, _)| Some(*id) == current);
+        // Only once the last resorts have had their turn.
+        let takes_faulty = current.is_none() && now - since >= DESPERATE + 3 * BEAT;
         let lacks_donor = !situation.whole && (current.is_none() || self.has_outrun_parent(links));
         // A new sponsor waits out the open rounds. When those are long, so is a leaf's patience.
         let open =
@@ -328,7 +330,7 @@ impl Uplink {
             let faulty = shun.is_some_and(|shun| shun.fault.is_some());
             let fit =
                 pulse.serving && !pulse.path.contains(&self.me) && !links.is_silent(now, station);
-            if !fit || Some(station) == current || faulty && !(desperate && current.is_none()) {
+            if !fit || Some(station) == current || faulty && !takes_faulty {
                 continue;
             }
             // If this one answers late too, the trouble is at our end, and a move would only add to it.

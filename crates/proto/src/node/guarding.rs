@@ -69,7 +69,8 @@ impl Node {
         held
     }
 
-    /// Only a fresh update of the child's own says how its gradient follows the model.
+    /// Only a fresh update of the child's own says how its gradient follows the model. The test can
+    /// be wrong, so a trusted station is spared it.
     fn scrutinise(
         &mut self,
         child: StationId,
@@ -80,7 +81,8 @@ impl Node {
         let is_own = matches!(*sum.manifest, [entry] if entry.id.origin == child);
         let (layout, period) = (self.chain.layout(), self.period());
         let fragment = layout.fragment_of(round);
-        let is_studied = is_own && self.genesis.settings.scrutiny;
+        let is_studied =
+            is_own && self.genesis.settings.scrutiny && !self.chain.roster().is_trusted(child);
         let Some(sealed) = self.replica.get(fragment).filter(|_| is_studied) else { return };
         let offer = Offer {
             fragment: fragment.0,

@@ -269,8 +269,10 @@ impl Chain {
                 }
                 Amendment::Release(station) => drop(books.quarantined.remove(station)),
                 Amendment::Sponsor { leaf, sponsor } => {
-                    let sponsor = Sponsor { station: *sponsor, after: offered_up_to };
-                    books.sponsors.insert(*leaf, sponsor);
+                    // A sponsor that was still waiting has taken nothing, so its wait is enough.
+                    let waiting = books.sponsors.get(leaf).filter(|old| old.after >= seal.round);
+                    let after = waiting.map_or(offered_up_to, |old| old.after);
+                    books.sponsors.insert(*leaf, Sponsor { station: *sponsor, after });
                 }
             }
         }

@@ -52,14 +52,14 @@ impl Steward {
     }
 }
 
-/// Makes each adopted leaf's parent its sponsor, unless a change for that leaf is still under way.
+/// Makes each adopted leaf's parent its sponsor.
 fn sponsorships(tip: &Chain, report: &Report) -> Vec<Amendment> {
     let roster = tip.roster();
     let mut adopted = report.adopted.clone();
     adopted.retain(|&(leaf, parent)| {
         let current = tip.books().sponsors.get(&leaf);
         let is_leaf = roster.get(leaf).is_some() && !roster.is_trusted(leaf);
-        let may_change = current.is_none_or(|s| s.station != parent && s.after <= tip.round());
+        let may_change = current.is_none_or(|s| s.station != parent);
         is_leaf && may_change && roster.may_relay(parent)
     });
     adopted.dedup_by_key(|(leaf, _)| *leaf);

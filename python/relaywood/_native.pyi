@@ -30,7 +30,7 @@ class Station:
 def found_locally(
     folder: Path,
     start: Path,
-    stations: Sequence[tuple[str, float]],
+    stations: Sequence[tuple[str | None, float]],
     planned_s: float,
     grid: float | None,
 ) -> list[Path]: ...

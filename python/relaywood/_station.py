@@ -29,7 +29,7 @@ EXPLAIN_S = 10.0
 #: How often buffers are saved, besides at the start and the end.
 SAVE_S = 60.0
 #: After the run, a station stays this long, and up to `LINGER_S[1]` for children that are behind.
-LINGER_S = (1.0, 10.0)
+LINGER_S = (3.0, 3600.0)
 
 log = logging.getLogger("relaywood")
 
@@ -54,7 +54,7 @@ class Station:
             if self._buffers.exists():
                 model.restore_buffers(self._buffers)
             self._save_buffers()
-            self._wait("the run's model", self._read)
+            self._wait("the run's model", lambda: self._read() or self._read_final())
             self._stations = self.status().stations
         except BaseException:
             self.close()
@@ -62,7 +62,8 @@ class Station:
 
     def step(self, gradients: list[Tensor | None], loss: float) -> None:
         reading = self._reading
-        assert reading is not None
+        if reading is None:
+            raise _native.Error("the run had closed before this station started")
         if self._helper and not self._closed:
             self._await_submission()
             self._read()
@@ -93,6 +94,11 @@ class Station:
         self._reading = self._native.read(self._weights.arrays())
         self._weights.flush()
         return self._reading is not None
+
+    def _read_final(self) -> bool:
+        if is_final := self._native.read_final(self._weights.arrays()):
+            self._weights.flush()
+        return is_final
 
     def _save_buffers(self) -> None:
         """For the next start, and for `relaywood export`."""
@@ -130,12 +136,11 @@ class Station:
 
     def finish(self, timeout_s: float) -> None:
         self._await_submission()
-        weights = self._weights.arrays()
-        self._wait("the run to close", lambda: self._native.read_final(weights), timeout_s)
-        self._weights.flush()
-        start_s = time.monotonic()
+        deadline_s = time.monotonic() + timeout_s
+        self._wait("the run to close", self._read_final, timeout_s)
+        deadline_s = min(deadline_s, time.monotonic() + LINGER_S[1])
         time.sleep(LINGER_S[0])
-        while self.status().children and time.monotonic() < start_s + LINGER_S[1]:
+        while self.status().children and time.monotonic() < deadline_s:
             time.sleep(POLL_S)
         self.close()
 

@@ -46,6 +46,17 @@ def test_each_accepted_update_gets_one_verdict(start):
     assert optimizer.receipts() == []
 
 
+def test_a_station_that_starts_after_the_close_has_the_final_model(start, tmp_path):
+    stations = start(build, stations=2, planned_s=1)
+    step_until(stations, lambda: not any(optimizer.running for _, optimizer in stations))
+    for _, optimizer in sorted(stations, key=lambda station: station[1].status().children):
+        optimizer.finish(timeout_s=120)
+    model, inner = build()
+    with relaywood.Optimizer(model, inner, tmp_path / "station-1") as optimizer:
+        assert not optimizer.running
+        assert torch.equal(model[0].weight, stations[0][0][0].weight)
+
+
 def test_a_station_that_is_alone_keeps_stepping_and_logging(start):
     ours, *others = stations = start(build, stations=3)
     optimizer = ours[1]
@@ -114,23 +125,18 @@ def test_a_signal_stops_the_station_cleanly_and_it_resumes(tmp_path, number, sta
         assert model[1].num_batches_tracked > 0
 
 
-def history(command, folder):
-    """A station's record, read as that of a lab run's only station."""
-    (folder / "stations").mkdir()
-    (folder / "stations/0000").symlink_to(folder)
-    return map(
-        json.loads, subprocess.check_output([command, "lab", "history", folder]).splitlines()
-    )
-
-
 def test_what_was_accepted_before_a_kill_is_sealed_once(tmp_path, command):
-    folders = relaywood.found_locally(*build(), tmp_path, stations=3, planned_s=20)
+    folders = relaywood.found_locally(*build(), tmp_path, stations=3, planned_s=600)
     processes = [launch(folder) for folder in folders]
     try:
         lines = [processes[0].stdout.readline() for _ in range(21)]
         processes[0].kill()
         lines += processes[0].communicate()[0].splitlines()
         processes[0] = launch(folders[0])
+        # The run ends on what has happened, and not on a clock that a slow machine would miss.
+        for process in processes:
+            lines += [process.stdout.readline() for _ in range(100)]
+        subprocess.run([command, "finish", tmp_path / "operator"], check=True)
         for process in processes:
             lines += process.communicate(timeout=180)[0].splitlines()
             assert process.returncode == 0
@@ -141,7 +147,8 @@ def test_what_was_accepted_before_a_kill_is_sealed_once(tmp_path, command):
     assert len({(origin, incarnation) for origin, incarnation, _ in updates}) == 4
 
     sealed = Counter()
-    for line in history(command, folders[1]):
+    history = subprocess.check_output([command, "history", folders[1]])
+    for line in map(json.loads, history.splitlines()):
         if line["event"] == "applied":
             sealed.update(line["full"] + [e["id"] for e in line["down_weighted"] + line["refused"]])
     assert {str(relaywood.UpdateId(*update)) for update in updates} <= sealed.keys()
@@ -150,6 +157,7 @@ def test_what_was_accepted_before_a_kill_is_sealed_once(tmp_path, command):
 
 if __name__ == "__main__":
     signal.signal(signal.SIGINT, signal.default_int_handler)
+    torch.set_num_threads(1)
     model, optimizer = build()
     optimizer = relaywood.Optimizer(model, optimizer, sys.argv[1])
     while optimizer.running:

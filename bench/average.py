@@ -96,6 +96,8 @@ def expect(workers: list[subprocess.Popen], word: str) -> None:
 
 
 def measure(name: str, command: Callable[[str, str], list], args: argparse.Namespace) -> None:
+    if not name.startswith(args.only):
+        return
     values = np.random.default_rng(0).standard_normal((WORKERS, VALUES), np.float32)
     truth, times_s, errors = values.mean(0, np.float64), [], []
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True, "bufsize": 1}
@@ -130,6 +132,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--shaped", action="store_true", help="links of 20 to 100 Mbit")
     parser.add_argument("--hivemind", metavar="PYTHON", help="without it, hivemind is left out")
+    parser.add_argument("--only", default="", help="run only what has a name that starts so")
     parser.add_argument("--repeats", type=int, default=5)
     args = parser.parse_args()
     hosts.isolate()

@@ -13,7 +13,7 @@ pub fn found_locally(
     py: Python,
     folder: PathBuf,
     start: PathBuf,
-    stations: Vec<(String, f32)>,
+    stations: Vec<(Option<String>, f32)>,
     planned_s: f32,
     grid: Option<f32>,
 ) -> PyResult<Vec<PathBuf>> {
@@ -23,7 +23,7 @@ pub fn found_locally(
 fn found(
     folder: &Path,
     weights: PathBuf,
-    places: Vec<(String, f32)>,
+    places: Vec<(Option<String>, f32)>,
     planned_s: f32,
     grid: Option<f32>,
 ) -> Result<Vec<PathBuf>> {
@@ -31,7 +31,7 @@ fn found(
     for (region, (address, link_mbit)) in (0..).zip(places) {
         let name = format!("station-{region}");
         let home = folder.join(&name);
-        let card = Card { name, key: [0; 32], region, address: Some(address), link_mbit };
+        let card = Card { name, key: [0; 32], region, address, link_mbit };
         stations
             .push(Card::load(&Folder::enrol(&home, card, &Local::default())?)?.entry(Trust::Full));
         homes.push(home);

@@ -19,7 +19,7 @@ def isolate() -> None:
 
 def add(host: int, mbit: float) -> str:
     """Adds a host whose link carries `mbit` each way, and gives its address."""
-    address, inside = f"10.77.0.{host + 1}", f"-n host{host}"
+    address, inside = f"10.99.0.{host + 1}", f"-n host{host}"
     shape = f"root tbf rate {mbit}mbit burst {max(16, round(mbit / 2))}k latency 20ms"
     _run(
         f"ip netns add host{host}",

@@ -73,7 +73,8 @@ impl Alarm {
     ) -> Option<(Round, Micros)> {
         let half = schedule.shortest() / 2;
         let round = schedule.first_open((self.rang_at + half).max(now - half) + lead);
-        let at = schedule.close(round) - lead;
+        // While sealing is paused the schedule recedes as fast as time passes, and work must go on.
+        let at = (schedule.close(round) - lead).min(now.max(self.rang_at + 3 * schedule.period));
         effects.is_due(now, at).then(|| {
             self.rang_at = at;
             effects.is_due(now, at + schedule.shortest());

@@ -237,8 +237,9 @@ impl Node {
         // less and less, and are cut less and less often, so that any backlog is light and short.
         let (silence, grace) =
             (self.now - self.applied_at, 3 * period + micros(self.cadence.loop_s()));
+        let fade = grace as f32 / silence.max(grace) as f32;
         if silence > grace {
-            mass *= (grace as f32 / silence as f32).powi(2);
+            mass *= fade.powi(2);
             if covered < (silence - grace) / 16 {
                 return None;
             }
@@ -250,7 +251,7 @@ impl Node {
         let clip_steps = Terms { scale, ..terms }.clip_steps(self.chain.layout().len(fragment));
         // The other half of the cap is for a backlog, and for terms that tighten before the offer.
         let cap_steps = terms.cap_steps(self.chain.roster().size()) / 2.0;
-        let cap = cap_steps.min(clip_steps * f64::from(mass.max(1.0))) as f32 * scale.grid;
+        let cap = cap_steps.min(clip_steps * f64::from(mass.max(fade))) as f32 * scale.grid;
         Some(Cut { fragment, mass, scale, cap })
     }
 

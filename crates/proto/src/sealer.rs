@@ -330,6 +330,8 @@ impl Sealer {
             // Restarts and new sponsors wait out the open rounds, so many of those must not become long.
             let needed = micros(2.5 * desk.report.survey.loop_s(1.0)) + 8 * self.target_period;
             let most = needed / self.tip.horizon().since(round).max(1) as Micros;
+            // A round cannot be shortened once it has begun, so one wild report must not set its length.
+            let most = if proposal.seal.terms.is_some() { most.min(4 * period) } else { most };
             (period, quickening) = (period.max(self.target_period.min(most)), None);
         }
         if self.target_period < period {

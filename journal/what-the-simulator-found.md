@@ -41,7 +41,10 @@ council of three through two. It is now the other way round.
 | 224 | One update waited until it was stale | The cap fell by 30% at each change of terms, and a logged update no longer fitted | It falls by a quarter, at most once in a staleness bound |
 | 5120 | Whole branches starved | After a clock jump, parcels seemed to take seconds. Children were told to aim beyond the horizon, and so sent nothing that could correct the figure | A cap on that allowance |
 | 12070 | Rounds grew to 2.6 s and stayed there | The same jump. The cap was counted in rounds, and rounds lengthened to fit the delay that it allowed | A parcel is timed against the latest ping when that has leapt |
-| 373, 2113, 5347, 16776, 21279 | Restarted and partly trusted stations idle for a minute or more | An outage was measured as a long loop. That opened up to 128 rounds, and lengthened them. Open rounds cannot be closed, and a restart or a new sponsor waits them all out | A burst of late seals is one sample; a seal opens at most 6 rounds; long rounds get a window of at most 36; a quickening is brought forward |
+| 373, 2113, 5347, 16776, 21279, 29165 | Restarted and partly trusted stations idle for a minute or more | An outage was measured as a long loop. That opened up to 128 rounds, and lengthened them. Open rounds cannot be closed, and a restart or a new sponsor waits them all out | A burst of late seals is one sample; a seal opens at most 6 rounds; long rounds get a window of at most 36; a quickening is brought forward |
+| 54710 | One round lasted 34 s | A single wild report, whose source was not traced, set its length, and a round cannot be shortened once begun | A round is at most four times the one before |
+| 40627 | A leader that had paused sealing cut no updates | Its schedule receded as fast as time passed, so the time to cut never came | Cut at least every third round's length |
+| 46984 | A backlog kept new updates waiting for over a minute | Updates cut during an outage weigh less, but only if the trainer obeys; their cap did not fall | The cap fades too |
 | 3047, 4407 | Deep stations missed most rounds for seconds | Rounds were shortened a little each time, faster than the news travelled | A shorter period is announced ahead |
 | 12688 | A leaf's backlog was dropped four times in five | It counted its savings from an offer of refusals, of which its parent took no note | Both open the budget alike |
 | 7347, 11742, 21441 | An honest station in quarantine | The operator had made it a leaf, and it still spoke as a relay | Those messages are dropped, and are no offence |
@@ -51,6 +54,15 @@ council of three through two. It is now the other way round.
 
 The fourth row came back four times. Each fix dealt with one way in, and the weakness remains: the wait
 after a restart is as long as the worst delay that anyone has reported lately.
+
+## Still open
+
+**Seed 43711.** A station restarts from old books, in which the run's only remaining relay is partly trusted:
+the operator has since promoted that one and demoted all the others. The station never dials it, and
+stays an orphan. Nothing is lost, as its updates stay in its log. Taking a partly trusted parent
+would cure it, and would break the rule that such a station is always a leaf. The right fix is for any
+station to hand newer books, which the operator's warrant proves, to one that dials it. The seed no
+longer being listed as failing would show only that its course has changed.
 
 ## Where the simulator was wrong
 

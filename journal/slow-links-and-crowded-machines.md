@@ -34,9 +34,21 @@ Every control loop was open: ten pings a second whatever happened, and a search 
 So trouble made work, and the work fell on the relays and the council. Now:
 
 - pings slow down as they queue, and rounds lengthen when they queue everywhere;
-- an answer that was nearly taken for silence doubles the slack, which wears off over 30 s;
+- an answer that was nearly taken for silence doubles the slack, which wears off over 90 s;
 - with no leader anywhere, a search widens with the logarithm of time, and asks one member at a time;
 - a leaf pings 2.5 times a second while seals come on time.
+
+## On separate machines
+
+The independent check found three more faults there that one machine had not shown.
+
+- **A 21 s round.** When a cut-off site returned, its stations measured "loops" on seals that were 45 s
+  old. That lengthened the rounds, and the old seals' age was then reckoned in the *new* length. Seals that
+  come faster than they were made no longer count, and delays lengthen a round by half at most.
+- **0.2% packet loss changed sponsors all day**: about 900 times in seven minutes, since one lost packet
+  looks like silence. A leaf now goes back if its sponsor answers within 200 ms, and a new sponsor is not
+  asked for before then. That adds 250 ms to a partly trusted station's own updates in a real repair.
+- **One site kept four of seven seats** after the cut. A seat in a region with a majority is now handed back.
 
 ## A new leader
 

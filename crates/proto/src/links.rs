@@ -18,7 +18,7 @@ pub(crate) const SLOW_BEAT: Micros = 4 * BEAT;
 const SLACK: Micros = 80 * MS;
 const MAX_SLACK: Micros = SECOND;
 /// How long extra slack takes to wear off.
-const CALMING: Micros = 30 * SECOND;
+const CALMING: Micros = 90 * SECOND;
 /// A connection that nobody has wanted for this long is closed.
 const LINGER: Micros = 3 * SECOND;
 /// A connection that has been silent this long is dialled afresh, rather than left to TCP's back-off.

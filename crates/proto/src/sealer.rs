@@ -366,7 +366,10 @@ impl Sealer {
             let spare = (bound / 2).min(3);
             micros(1.25 * lag_s / (bound - spare) as f32 / fragments)
         });
-        let chosen = for_learning.max(for_links).max(for_window).max(for_bound).max(MIN_PERIOD);
+        // A round cannot be cut short, so one wild report of delays must not make a very long one.
+        let for_delays =
+            for_learning.max(for_window).max(for_bound).min(self.schedule.period * 3 / 2);
+        let chosen = for_delays.max(for_links).max(MIN_PERIOD);
         // If pings queue all over the tree, the relays are short of time, and have more with fewer rounds.
         let for_relays =
             4 * (desk.report.queueing / Micros::from(desk.report.reach.max(1))).min(SECOND);

@@ -71,6 +71,8 @@ pub(crate) struct Uplink {
     shunned: BTreeMap<StationId, Shun>,
     /// Moves made because we trailed. If they do not help, the slow link is our own.
     trailing_moves: u32,
+    /// The parent that we left last, if we left it for its silence.
+    left_silent: Option<StationId>,
 }
 
 impl Uplink {
@@ -84,6 +86,7 @@ impl Uplink {
             searching_since: None,
             shunned,
             trailing_moves: 0,
+            left_silent: None,
         }
     }
 
@@ -177,11 +180,30 @@ impl Uplink {
             links.want(now, parent.station, if calm { SLOW_BEAT } else { BEAT });
         }
 
+        if let Some(sponsor) = self.sponsor_answered(now, situation.chain, links) {
+            self.shunned.remove(&sponsor);
+            self.left_silent = None;
+            return Some(Move { to: Some(sponsor), reason: "the sponsor answered after all" });
+        }
+
         let chosen = self.choose(now, trouble, &candidates, situation, links)?;
+        self.left_silent =
+            self.parent.map(|p| p.station).filter(|_| trouble == Some(Trouble::Silent));
         if let Some(parent) = self.parent.filter(|_| chosen.blames_parent) {
             self.shun(now, parent.station, None);
         }
         Some(Move { to: Some(chosen.station), reason: chosen.reason })
+    }
+
+    /// The sponsor that we have only just left for its silence, if it has spoken since. Going back at
+    /// once spares a partly trusted station the wait for a new one.
+    fn sponsor_answered(&self, now: Micros, chain: &Chain, links: &Links) -> Option<StationId> {
+        let sponsor = self.left_silent.filter(|left| chain.sponsors(*left, self.me))?;
+        let moved_at = self.parent?.since;
+        let Answer { pulse, at, .. } = links.answer(sponsor)?;
+        let in_time = *at > moved_at && now - moved_at < 2 * BEAT;
+        (in_time && pulse.serving && pulse.rooted && !links.is_silent(now, sponsor))
+            .then_some(sponsor)
     }
 
     fn edge_ended(&self, parent: Parent, links: &Links, effects: &Effects) -> Option<&'static str> {
@@ -314,7 +336,7 @@ impl Uplink {
         }
         // Each move keeps a partly trusted station from offering for a moment, so it makes fewer.
         let is_settled = |parent: Parent| {
-            now - parent.since > 4 * SHUN || situation.chain.latest_terms().is_none()
+            now - parent.since > 12 * SHUN || situation.chain.latest_terms().is_none()
         };
         let may_return = !is_leaf || self.parent.is_some_and(is_settled);
         let trailing_lead = self.trailing_lead(now, situation, links);

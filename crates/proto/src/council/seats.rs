@@ -54,6 +54,25 @@ pub(crate) fn recruit(
         .min_by_key(|id| seats(*id))
 }
 
+/// A member to replace because its region has a majority, as it may after the others were cut off.
+fn crowding(
+    settings: &Settings,
+    roster: &Roster,
+    seats: &[StationId],
+    leader: StationId,
+    is_alive: &impl Fn(StationId) -> bool,
+) -> Option<StationId> {
+    let size = size(settings, roster);
+    let share = |id: StationId| {
+        seats.iter().filter(|seat| roster.region(**seat) == roster.region(id)).count()
+    };
+    let member = *seats.iter().find(|id| share(**id) > size / 2 && **id != leader)?;
+    let others: Vec<_> = seats.iter().copied().filter(|seat| *seat != member).collect();
+    let successor = recruit(settings, roster, &others, &|id| id != member && is_alive(id));
+    // Once a successor has a seat, the change is seen through.
+    (seats.len() > size || successor.is_some_and(|id| share(id) < size / 2)).then_some(member)
+}
+
 /// The leader's next move.
 pub(super) enum Move {
     Raft(SeatChange),
@@ -103,8 +122,13 @@ impl Watch {
         let hurry = self.seats.values().filter(is_away).count() > 1;
         let gone = if hurry { AWAY } else { GONE }.max(ten_rounds);
         let leaving = &tip.books().mandate.leaving;
-        let (well, lost): (Vec<_>, Vec<_>) = (seats.iter())
-            .partition(|id| now - self.seats[id].well_at <= gone && !leaving.contains_key(id));
+        let crowding = crowding(settings, tip.roster(), seats, me, is_alive)
+            .filter(|_| self.seats.values().all(|seat| !is_away(&seat)));
+        let (well, lost): (Vec<_>, Vec<_>) = seats.iter().partition(|id| {
+            now - self.seats[id].well_at <= gone
+                && !leaving.contains_key(id)
+                && Some(**id) != crowding
+        });
         let votes = |id: &StationId| members.voters.contains(id);
         let size = size(settings, tip.roster());
 

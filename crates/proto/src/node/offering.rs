@@ -96,6 +96,7 @@ pub(super) struct Cadence {
     margin: Micros,
     /// From a round's close here to its seal's arrival.
     loops: Recent,
+    sealed_at: Micros,
     /// The offers in a row that have missed their rounds, and when the first did.
     misses: Option<(u32, Micros)>,
 }
@@ -111,6 +112,7 @@ impl Cadence {
             logging_times: Recent::default(),
             margin: 2 * MS + layout.busy_time(),
             loops: Recent::default(),
+            sealed_at: now,
             misses: None,
         }
     }
@@ -276,7 +278,12 @@ impl Node {
     pub(super) fn settle_offers(&mut self, manifest: &[Entry]) {
         let on_schedule = self.fence.has_caught_up(&self.chain) && !self.is_in_lockstep();
         if let Some(schedule) = self.schedule().filter(|_| on_schedule) {
-            self.cadence.loops.push(self.now, self.now - schedule.close(self.chain.round()));
+            // Seals that come faster than they were made are a catch-up, and say nothing of the loop.
+            let made = self.chain.head().map_or(0, |seal| Micros::from(seal.period_us));
+            let gap = self.now - std::mem::replace(&mut self.cadence.sealed_at, self.now);
+            if gap >= made.min(schedule.period) * 3 / 5 {
+                self.cadence.loops.push(self.now, self.now - schedule.close(self.chain.round()));
+            }
         }
         let outcome = self.outbox.settle(&self.chain, manifest, &mut self.effects);
         // In quarantine, no other parent would do better.

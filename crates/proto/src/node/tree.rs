@@ -14,6 +14,10 @@ use crate::{
 /// The longest rounds that a partly trusted station can ask for. It might be pretending.
 const LEAF_MAY_ASK: Micros = 200 * MS;
 
+/// How long a partly trusted station has to go back to its sponsor before a new one is asked for. One
+/// lost packet can make a parent seem silent for about this long.
+const SECOND_THOUGHTS: Micros = 250 * MS;
+
 impl Node {
     pub(super) fn is_parent(&self, peer: StationId, edge: EdgeId) -> bool {
         self.uplink.parent().is_some_and(|parent| parent.station == peer && parent.edge == edge)
@@ -60,7 +64,8 @@ impl Node {
         for (id, child) in self.children.present(self.now) {
             report.merge(&child.report);
             let sponsor = self.chain.books().sponsors.get(&id).map(|sponsor| sponsor.station);
-            if !self.chain.roster().is_trusted(id) && sponsor != Some(self.me) {
+            let has_stayed = self.now - child.since >= SECOND_THOUGHTS;
+            if !self.chain.roster().is_trusted(id) && sponsor != Some(self.me) && has_stayed {
                 report.merge(&Report { adopted: vec![(id, self.me)], ..Report::default() });
             }
         }
@@ -100,11 +105,7 @@ impl Node {
                 // A leaf cannot offer until the leader has heard of its move, so that news does not wait.
                 let trusted = self.chain.roster().is_trusted(peer);
                 let is_new = |pair| !child.report.adopted.contains(pair);
-                let adopts = if trusted {
-                    report.adopted.iter().any(is_new)
-                } else {
-                    child.report.reach == 0
-                };
+                let adopts = trusted && report.adopted.iter().any(is_new);
                 if let Some(parent) = self.uplink.parent().filter(|_| adopts) {
                     self.links.ping_soon(parent.station);
                 }
@@ -135,7 +136,7 @@ impl Node {
         edge: EdgeId,
         round: Round,
     ) -> Result<(), Rejection> {
-        let child = self.is_serving().then(|| Child::new(edge, round));
+        let child = self.is_serving().then(|| Child::new(self.now, edge, round));
         self.children.guests.entry(peer).and_modify(|guest| guest.child = child);
         self.relay.forget_child(peer);
         Ok(())

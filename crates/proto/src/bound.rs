@@ -28,7 +28,12 @@ fn reach(step: &Step, sum: &Vector, unit: f32) -> f64 {
 }
 
 /// Slows a step from `params` until every station will find it within the norm bound.
-pub fn bounded(step: Step, params: &Params, (sum, unit): (&Vector, f32), norm_bound: f32) -> Step {
+pub(crate) fn bounded(
+    step: Step,
+    params: &Params,
+    (sum, unit): (&Vector, f32),
+    norm_bound: f32,
+) -> Step {
     let mut step = if step.is_sane() { step } else { Step::default() };
     let (reach, limit) = (reach(&step, sum, unit), f64::from(LEEWAY * norm_bound));
     if reach > limit {

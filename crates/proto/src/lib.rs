@@ -49,7 +49,6 @@ mod uplink;
 mod vector;
 mod view;
 
-pub use bound::bounded;
 pub use census::{
     Bulletin, CensusMessage, Condition, Curve, Percentiles, Repair, Stopwatch, Timing, Vitals,
 };

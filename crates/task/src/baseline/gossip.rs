@@ -7,6 +7,9 @@ use rayon::prelude::*;
 
 use super::{Curve, Setup, Tuned, curve_point, schedule, tune};
 
+/// A tick is short, and waking threads for fewer stations than this costs more than it saves.
+const STATIONS_PER_JOB: usize = 64;
+
 /// Gossip for `duration_s`, with each station at its own speed, at its best rate.
 ///
 /// It takes as many gradients as the real cluster does, for every rate tried.
@@ -26,7 +29,11 @@ fn gossip_at(setup: &Setup, steps_per_s: &[f64], duration_s: f64, rate: f32) -> 
         for (progress, speed) in progress.iter_mut().zip(steps_per_s) {
             *progress = progress.fract() + speed / fastest;
         }
-        let due = peers.par_iter_mut().zip(&progress).filter(|(_, progress)| **progress >= 1.0);
+        let due = peers
+            .par_iter_mut()
+            .zip(&progress)
+            .with_min_len(STATIONS_PER_JOB)
+            .filter(|(_, progress)| **progress >= 1.0);
         due.for_each(|(peer, _)| peer.step(rate * schedule(tick, ticks)));
         for station in (0..peers.len()).filter(|&station| progress[station] >= 1.0) {
             let other = rng.random_range(0..peers.len());

@@ -1,0 +1,26 @@
+# Half an hour at a hundred times the churn
+
+`relaywood lab run scenarios/soak.toml --out DIR`: 200 stations and 530 kills. It was run once, on the
+protocol as of `f567117`, on a machine that was busy with other work throughout.
+
+All 500,315 accepted updates had their verdicts: 22 were down-weighted, and none was lost or duplicated.
+The models were identical, at 81.6% against the baseline's 79.9%. Bystanders kept 99.8% of their pace.
+Eighteen of the kills cut other stations off, and repair took 239 ms at the median and 1.7 s at most.
+
+| MB a station, median (largest) | 3.5 min | 15.5 min | 29.5 min |
+| --- | --- | --- | --- |
+| memory | 17.4 (23.8) | 17.9 (26.2) | 18.1 (31.7) |
+| state on disk | 0.62 (1.31) | 0.49 (1.59) | 0.36 (1.93) |
+| record | 0.36 (0.41) | 1.58 (1.82) | 2.97 (3.43) |
+
+The record grows by 6 MB an hour. The state rises and falls with its compactions, and does not grow.
+
+## What fell short
+
+- **The run broke the delivery bound.** Eight updates from two stations, in the 28th minute, took 11 to
+  37 s where 11.1 s was allowed. The one that I traced is a partly trusted leaf. It changed parent three
+  times in ten seconds while seals were coming unevenly, and could offer nothing for 18 s, because each
+  new sponsor must wait out the old one's open rounds. [slow-disks.md](slow-disks.md) met the same thing.
+- **The largest station's memory was still creeping up**, by 8 MB in 26 minutes. The median's rose by
+  0.7 MB, but most stations had been restarted by then, which hides slow growth. Whether the largest
+  levels off is not known.

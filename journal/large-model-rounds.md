@@ -43,6 +43,10 @@ record showed the cause: the station had been away for over 25 s, and the counci
 the only candidate, the station on 20 Mbit. The benchmark's leaf now has no address, so it cannot be
 seated. A small run with one slow, trusted, reachable station can still be slowed in this way.
 
+The leaf's own return still slowed everyone, because a station with a long queue of seals asks for longer
+rounds. It was current after 100 s, and a sweep meanwhile took 196 s. Now it asks only when it is half a
+sweep behind: 150 s to catch up, and sweeps of 151 s. One station's wait is cheaper than everyone's.
+
 A donor remembers about a sweep and a half of sums. At 38M that is 21 s, so a killed leaf fell out of it,
 and took 254 s in one run and 316 s in another to fetch whole fragments.
 

@@ -47,10 +47,11 @@ the lab does not exercise the native module, so `python/tests` kills and signals
 
 | | Relaywood | DDP at 1/3, 1 and 3 times the rate |
 | --- | --- | --- |
-| crop yield, 100 R² | 98.61 | 96.81, 97.89, 98.37 |
-| digits, % | 97.6 | 96.6, 97.0, 96.8 |
+| crop yield, 100 R² | 98.61, 98.45 | 96.81, 97.89, 98.37 |
+| digits, % | 97.6, 97.1 | 96.6, 97.0, 96.8 |
 
-At 6 times the rate, DDP diverged on crop yield.
+At 6 times the rate, DDP diverged on crop yield. The second run of digits, on a crowded machine, failed
+the check that bystanders keep their pace: 68% during the faults, against 85% otherwise.
 
 The first runs were on a machine with 30 times more runnable threads than cores, and with an earlier
 optimiser. They sealed under half the rounds, and ended at 94.40 and 92.5. The first of them also broke

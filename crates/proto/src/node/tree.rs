@@ -150,9 +150,11 @@ impl Node {
         if self.uplink.parent().is_some_and(|parent| parent.station == peer) {
             self.schedule = pulse.schedule.or(self.schedule);
             if self.replica.is_whole(&self.chain) && !self.is_in_lockstep() {
-                // Seals that wait for our arithmetic say nothing of the link.
-                let excused = (8 * self.chain.layout().busy_time() / self.period()) as u64;
-                let ours = self.chain.round() + excused;
+                // A large model's donors remember over a sweep, so one that is half a sweep behind can
+                // catch up in the link's spare time, without slowing everyone.
+                let layout = self.chain.layout();
+                let excused = if layout.is_large() { layout.fragments / 2 } else { 0 };
+                let ours = self.chain.round() + u64::from(excused);
                 self.strain.note_pulse(self.now, pulse.round, ours, self.period());
             }
             if let (Some(asked_at), Some((horizon, age))) = (pulse.echo, pulse.horizon) {

@@ -15,7 +15,8 @@ deterministic state machine that the simulator can replay. Not built.
 
 Instead every timeout and deadline allows for `Layout::busy_time`, a quarter of a second here and zero
 for small models. Against a sweep of 150 s it costs nothing. Sweeps then took 13.8 to 15.2 s, and at 403M
-the fast stations missed at most 2 rounds in 385.
+the fast stations had at most 5 updates waiting. The leaf had about 30: on the benchmark's fine grid it
+sends five times what it would among 640.
 
 Early sums to children were turned off. They made each remainder different, and so had a relay code a
 vector for each child, to save a second in 150.

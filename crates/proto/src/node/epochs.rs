@@ -3,7 +3,7 @@
 //! Each epoch has its own Raft group, and what one has sealed need not lead to the next one's start. So
 //! stations of different epochs say nothing to each other, except that the later hands the earlier its
 //! books. A station that changes epoch hangs up on everyone, so no connection spans two. Until a run's
-//! first refounding, none of this sends a message.
+//! operator first gives an order, none of this sends a message.
 
 use std::collections::BTreeMap;
 
@@ -87,10 +87,24 @@ impl Node {
         peer: StationId,
         books: Excerpt,
     ) -> Result<(), Rejection> {
-        if books.books.mandate.epoch() <= self.epoch() {
-            return Ok(());
+        let (theirs, ours) = (&books.books.mandate, &self.chain.books().mandate);
+        if theirs.epoch() > ours.epoch() {
+            return self.enter_epoch(Some(peer), books);
         }
-        self.enter_epoch(Some(peer), books)
+        let is_orphan = self.uplink.parent().is_none() && self.leadership.is_none();
+        if is_orphan && theirs.epoch() == ours.epoch() && theirs.orders() > ours.orders() {
+            return self.on_books(peer, books.seal, books.books);
+        }
+        Ok(())
+    }
+
+    /// Whoever dials a station that may not relay has an old roster, and may know of no relay that is
+    /// left. The operator's warrant proves our books, though we are no longer trusted.
+    pub(super) fn correct_roster(&mut self, link: Link) {
+        if !self.chain.roster().may_relay(self.me) && self.chain.books().mandate.orders() > 0 {
+            let ours = self.chain.excerpt().map(Box::new);
+            ours.into_iter().for_each(|ours| self.effects.send(link, Message::Refounded(ours)));
+        }
     }
 
     /// Takes up a later epoch's books, even if that means going back some rounds.

@@ -247,6 +247,7 @@ impl Node {
                 let mut guest = Guest::default();
                 guest.heard_at = self.now;
                 self.children.guests.insert(peer, guest);
+                self.correct_roster(link);
             }
             Link::Out(peer) if self.links.handle_connected(peer) => {}
             Link::Out(_) => self.effects.hang_up(link),

@@ -50,19 +50,11 @@ council of three through two. It is now the other way round.
 | 7347, 11742, 21441 | An honest station in quarantine | The operator had made it a leaf, and it still spoke as a relay | Those messages are dropped, and are no offence |
 | 2390, 3933 | A member rejected its own log | Old seals were checked against the signer's present trust | Check only its key; the marks vouch for the result |
 | 25971 | Over a thousand messages under way on one connection | A wiped station was sent every seal of the run, as all of them fitted in the 4 MB kept | At most 512 are kept for a small model; beyond that it gets the books |
+| 43711, 64859 | A station stayed an orphan | The operator had demoted every relay in its old books, and promoted a station that it would not dial | A demoted station hands its books to whoever dials it. The warrant proves them |
 | 186 | A finished run never closed | A liar in quarantine counted as a station with updates waiting | The order to finish overrides that |
 
 The fourth row came back four times. Each fix dealt with one way in, and the weakness remains: the wait
 after a restart is as long as the worst delay that anyone has reported lately.
-
-## Still open
-
-**Seed 43711.** A station restarts from old books, in which the run's only remaining relay is partly trusted:
-the operator has since promoted that one and demoted all the others. The station never dials it, and
-stays an orphan. Nothing is lost, as its updates stay in its log. Taking a partly trusted parent
-would cure it, and would break the rule that such a station is always a leaf. The right fix is for any
-station to hand newer books, which the operator's warrant proves, to one that dials it. The seed no
-longer being listed as failing would show only that its course has changed.
 
 ## Where the simulator was wrong
 

@@ -14,7 +14,8 @@ def isolate() -> None:
         os.environ["RELAYWOOD_ISOLATED"] = "1"
         private = ["--map-root-user", "--net", "--mount", "--pid", "--mount-proc", "--kill-child"]
         os.execvp("unshare", ["unshare", *private, sys.executable, *sys.argv])
-    _run("mount -t tmpfs none /run", "ip link set lo up", "ip link add name wan up type bridge")
+    _run("mount -t tmpfs none /run", "mount -t tmpfs none /dev/shm")
+    _run("ip link set lo up", "ip link add name wan up type bridge")
 
 
 def add(host: int, mbit: float) -> str:

@@ -28,6 +28,25 @@ drained a backlog, small updates kept passing a large one, and the gaps swelled 
   it is in a parcel. Its other children left it, found nobody within a second, and went back: their updates
   took 10 s. A known liar is now tried only after the members.
 
+## The runs
+
+All on one shared machine. No run that drained lost or duplicated an update, and none quarantined an honest
+station.
+
+| scenario | commit | accuracy / baseline | largest move / bound | checks that failed |
+| --- | --- | --- | --- | --- |
+| `hostile` | d427249 | 40.5 / 78.1 | 0.30 / 2.9 | four. The machine was starved, sealing stopped for 20 s, and 2,856 updates were still waiting after the drain |
+| `hostile` | before the scrutiny | 80.1 / 78.1 | 0.28 / 2.9 | none |
+| `hostile` | about 411d860 | 79.9 / 78.1 | 0.29 / 11.7 | delivery, for 6 updates of one leaf |
+| `hostile` | 5cba1ab | 80.3 / 78.1 | 0.36 / 5.8 | none |
+| `unbounded` | 1f20e3d | 55.9 / 78.1, and 29 at its worst | 0.24 / none | accuracy, as intended |
+| `hostile-leader` | 5cba1ab | 79.3 / 77.3 | 0.35 / 5.8 | delivery, for 9 updates |
+
+In the third, a stall made a leaf move twice, and it waited out the open rounds once for each sponsor. The
+second sponsor now inherits the first one's wait. The last is still open: while the leader drops, one
+station's updates take 9.5 s against a bound of 8.9. A run of 32 stations in which seven random ones attacked to the end,
+among them a trusted flipper that was never convicted, missed the accuracy mark: 74.0 against 75.7.
+
 ## What the fuzz targets found
 
 | target | input | effect |
@@ -38,3 +57,6 @@ drained a backlog, small updates kept passing a large one, and the gaps swelled 
 
 The vector decoder was narrowed before any fuzzing, from reading it: it now takes only the one mode that we
 write, in few chunks.
+
+After those fixes each target ran for 20 minutes with no finding: 14.3 million inputs for `wire`, 1.8 million for
+`disk`, and 63,000 for `node`, each of whose inputs is a whole cluster's run.

@@ -29,7 +29,8 @@ after a repair or an election, and a cut-off branch can still show itself.
 - **The period followed the plan's bottleneck,** which is one child's share of the busiest link. With 64
   stations on 0.5 Mbit, a leaf then sent and got nothing in 10 s. Notes converge on the leader, so it is the
   council's links that matter. Half a percent of those still cost the busiest station 827 B/s, both ways
-  together; a quarter costs 520. The price is that on such links a dead station takes 25 s to look silent.
+  together; a quarter cost 520, and later 798 when the start-up changed. Now it is 0.15%, and a viewer gets its
+  table as a trickle: 521. The price is that on such links a dead station takes about 40 s to look silent.
 - **The loss was a mean over the stations that were training.** At the end of a 1,000-station run it rose from
   1.90 to 2.05 as the fast regions went idle first, leaving the slow regions' data. Idle stations now count
   with their last loss.

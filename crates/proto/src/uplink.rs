@@ -366,11 +366,15 @@ impl Uplink {
             let available = *at >= since && (!last_resort || desperate && of_use);
             let better = current_place.is_none_or(|current| place < current) && !last_resort;
             let healthy = pulse.rooted && shun.is_none();
+            // A parent that withholds seals has them all, and would always look like the way out.
+            let is_forgiven = shun.is_none() || now - since > 3 * DESPERATE;
             let (reason, blames_parent) = match trouble {
                 Some(Trouble::Orphaned) if available => ("it was the best parent in reach", false),
                 Some(Trouble::Silent) if available => ("the parent fell silent", true),
                 Some(Trouble::Faulty(fault)) if available => (fault, true),
-                Some(Trouble::Stalled) if available && lasting_lead >= 2 => ("no seals came", true),
+                Some(Trouble::Stalled) if available && lasting_lead >= 2 && is_forgiven => {
+                    ("no seals came", true)
+                }
                 Some(Trouble::Stalled) if available && has_our_fragments => {
                     ("the parent was behind our books", false)
                 }

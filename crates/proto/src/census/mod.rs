@@ -26,9 +26,12 @@ use crate::{Books, Event, MS, Micros, SECOND, StationId};
 /// About the size of a station's vitals on the wire.
 const NOTE_BITS: f32 = 160.0;
 /// The share of the leader's link that everyone's notes may take.
-const USUAL_SHARE: f32 = 0.0025;
+const USUAL_SHARE: f32 = 0.0015;
 /// The share of any link that they may take, on their way to somebody who is looking.
 const BURST_SHARE: f32 = 0.05;
+/// A link slower than this has no room for bursts, and gives a viewer only a trickle.
+const SCARCE_MBIT: f32 = 1.0;
+const TRICKLE_SHARE: f32 = 0.002;
 const MIN_PERIOD: Micros = SECOND;
 /// How long notes keep coming after somebody last looked.
 const LEASE: Micros = 10 * SECOND;
@@ -59,8 +62,25 @@ pub(crate) struct Reader {
     cursor: Cursor,
     told_complete: bool,
     has_curve: bool,
+    /// On a scarce link, when its next batch may go.
+    next_batch_at: Micros,
     /// The number of the last bulletin that it has no need of.
     bulletin: Option<u64>,
+}
+
+impl Reader {
+    /// How many notes may go to this child now, over a link of this speed.
+    pub fn take_batch(&mut self, now: Micros, link_mbit: f32) -> usize {
+        if !self.watching || now < self.next_batch_at {
+            return 0;
+        }
+        let notes = batch(link_mbit);
+        if link_mbit < SCARCE_MBIT {
+            self.next_batch_at =
+                now + (notes as f32 * NOTE_BITS / (TRICKLE_SHARE * link_mbit)) as Micros;
+        }
+        notes
+    }
 }
 
 /// One station's part in the census.

@@ -75,9 +75,9 @@ impl Node {
         }
     }
 
-    fn batch_for(&self, peer: StationId) -> usize {
+    fn link_mbit_to(&self, peer: StationId) -> f32 {
         let roster = self.chain.roster();
-        census::batch(roster.link_mbit(self.me).min(roster.link_mbit(peer)))
+        roster.link_mbit(self.me).min(roster.link_mbit(peer))
     }
 
     /// Makes this station's note when it is due, and the bulletin if it leads.
@@ -147,7 +147,9 @@ impl Node {
 
     pub(super) fn send_census_inward(&mut self, parent: StationId) {
         let watched = self.children.present(self.now).any(|(_, child)| child.reader.watching);
-        if let Some(message) = self.census.inward(self.now, watched, self.batch_for(parent)) {
+        if let Some(message) =
+            self.census.inward(self.now, watched, census::batch(self.link_mbit_to(parent)))
+        {
             self.effects.send(Link::Out(parent), Message::Census(message));
         }
     }
@@ -155,8 +157,9 @@ impl Node {
     pub(super) fn send_census_outward(&mut self, peer: StationId) {
         let watching = self.children.get_mut(peer).is_some_and(|child| child.reader.watching);
         let is_head = watching && self.path().0.len() == 1;
-        let batch = if watching { self.batch_for(peer) } else { 0 };
+        let link_mbit = self.link_mbit_to(peer);
         let Some(child) = self.children.get_mut(peer) else { return };
+        let batch = child.reader.take_batch(self.now, link_mbit);
         if let Some(message) =
             self.census.outward(self.now, (peer, &mut child.reader), is_head, batch)
         {

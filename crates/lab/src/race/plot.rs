@@ -14,15 +14,13 @@ const DRAWN: [(&str, RGBColor); 6] = [
     ("RelaySGD, free network", RGBColor(0, 158, 115)),
     ("gossip, free network", RGBColor(204, 121, 167)),
 ];
-/// The plot shows this many points below the pass mark.
-const SHOWN_POINTS: f32 = 35.0;
 const FONT: &str = "sans-serif";
 
 pub fn draw(race: &Race) -> Result<String> {
     let ends = race.runners.iter().filter(|runner| runner.real).flat_map(|r| r.curve.last());
     let end_s = ends.map(|(at_s, _)| *at_s).fold(1.0, f64::max);
     let best = race.runners.iter().flat_map(|r| &r.curve).map(|point| point.1).fold(0.0, f32::max);
-    let (mark, low) = (race.pass_mark, (race.pass_mark - SHOWN_POINTS).max(0.0));
+    let mark = race.pass_mark;
 
     let mut svg = String::new();
     let area = SVGBackend::with_string(&mut svg, (880, 480)).into_drawing_area();
@@ -32,7 +30,7 @@ pub fn draw(race: &Race) -> Result<String> {
         .margin(16)
         .x_label_area_size(44)
         .y_label_area_size(52)
-        .build_cartesian_2d(0.0..end_s, low..best.max(mark) + 2.0)?;
+        .build_cartesian_2d(0.0..end_s, 0.0..best.max(mark) + 2.0)?;
     (chart.configure_mesh().max_light_lines(0).bold_line_style(BLACK.mix(0.07)))
         .label_style((FONT, 15))
         .x_label_formatter(&|at_s| format!("{at_s:.0}"))
@@ -44,11 +42,10 @@ pub fn draw(race: &Race) -> Result<String> {
     for (name, colour) in DRAWN {
         let Some(runner) = race.runners.iter().find(|runner| runner.name == name) else { continue };
         let style = colour.stroke_width(if runner.real { 3 } else { 1 });
-        let shown = runner.curve.iter().copied().skip_while(|(_, accuracy)| *accuracy < low);
-        (chart
-            .draw_series(LineSeries::new(shown.take_while(|(at_s, _)| *at_s <= end_s), style))?)
-        .label(label(runner))
-        .legend(move |(x, y)| PathElement::new([(x, y), (x + 20, y)], style));
+        let shown = runner.curve.iter().copied().take_while(|(at_s, _)| *at_s <= end_s);
+        (chart.draw_series(LineSeries::new(shown, style))?)
+            .label(label(runner))
+            .legend(move |(x, y)| PathElement::new([(x, y), (x + 20, y)], style));
         let passes = runner.time_to_pass_mark_s.filter(|at_s| *at_s <= end_s);
         chart.draw_series(passes.map(|at_s| Circle::new((at_s, mark), 5, colour.filled())))?;
     }

@@ -21,6 +21,7 @@ The record grows by 6 MB an hour. The state rises and falls with its compactions
   37 s where 11.1 s was allowed. The one that I traced is a partly trusted leaf. It changed parent three
   times in ten seconds while seals were coming unevenly, and could offer nothing for 18 s, because each
   new sponsor must wait out the old one's open rounds. [slow-disks.md](slow-disks.md) met the same thing.
+  `a671d43` changed when a leaf takes a new sponsor. The soak has not been run since.
 - **The largest station's memory was still creeping up**, by 8 MB in 26 minutes. The median's rose by
   0.7 MB, but most stations had been restarted by then, which hides slow growth. Whether the largest
   levels off is not known.

@@ -23,7 +23,7 @@ cores that were busy with other work. That slows our loop, and hardly touches a 
 | seed 3 | 71.6 | not finished | | | |
 
 Gossip ended at 68.7% and RelaySGD at 50.5%, against a mark of 77.7%. Relaywood ended at 80.6% and the
-rival at 78.5%. Every check of the audit held in all six finished runs.
+rival at 78.5%. Every check of the audit held in all of these runs.
 
 **The target of 2 is met narrowly, on one seed. The aim of 4 is not.** Against the luckiest of the 26
 plans that the search tried, the ratio is under 2. The curves are nearly flat at the mark, so the times
@@ -31,11 +31,12 @@ are noisy: the run with no faults was the slower of ours, and the two real rival
 than the same plan did in virtual time. The rivals for seeds 2 and 3 had not finished when
 this was written.
 
-On `starved.toml` Relaywood reached the mark at 75.2 s, with the busy machine holding its stations to 85%
-of their pace. The rival's run had not finished, so **the target of 5 times a bf16 ring is not shown**.
-A ring takes 4.6 s a step there, so the target holds if the rival needs 82 steps or more. An earlier
-race, before [a fix of ours](uneven-fragments.md) and with the weaker rival described below, gave 137.7 s
-against the ring's 115 steps and 531 s: a ratio of 3.9.
+On `starved.toml` (seed 1) Relaywood reached the mark at 75.2 s, with the busy machine holding its
+stations to 85% of their pace. The real rival, with our coding, took 223.8 s (2.98). A bf16 ring, at
+4.6 s a step, would take 849 s (11.3). But an earlier search had found a plan that such a ring would
+finish in 531 s, so the search can stop at a poor local best, and **the ratio to quote is 7.1**. The
+target is 5. In that earlier race, before [a fix of ours](uneven-fragments.md), we took 137.7 s, which
+was only 3.9. On a free network synchronous training takes 6 s, since the links are the whole problem.
 
 ## Why it is not 4
 

@@ -56,6 +56,10 @@ council of three through two. It is now the other way round.
 The fourth row came back four times. Each fix dealt with one way in, and the weakness remains: the wait
 after a restart is as long as the worst delay that anyone has reported lately.
 
+## Still open
+
+At 3c0b55d, seeds 32244, 33009 and 38821 fail, out of the first 60,000 that were run there.
+
 ## Where the simulator was wrong
 
 Each of these changed a test after it had failed, so each is listed.

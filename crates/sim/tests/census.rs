@@ -99,3 +99,16 @@ fn only_the_way_to_a_viewer_costs_more_in_a_larger_cluster() {
         assert!((busiest as f32) < 0.01 * link_mbit * 1e6 / 8.0);
     }
 }
+
+#[test]
+fn a_viewer_on_the_one_scarce_link_takes_nobody_for_silent() {
+    let mut scenario = Scenario { calm_at: 100 * SECOND, ..Scenario::quiet(64, 4) };
+    let viewer = StationId(63);
+    scenario.machines[viewer.index()].link_mbit = 0.5;
+    let mut world = World::new(scenario);
+    watch_for(&mut world, Some(viewer), 20 * SECOND);
+    let node = world.node(viewer).unwrap();
+    let mut silent: Vec<_> = world.nodes().map(|(id, _)| (id, node.sighting(id))).collect();
+    silent.retain(|(_, sighting)| sighting.condition == Condition::Silent);
+    assert!(silent.is_empty(), "{} seem silent, such as {:?}", silent.len(), silent[0]);
+}

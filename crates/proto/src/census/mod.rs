@@ -43,7 +43,8 @@ pub(crate) fn millis(span: Micros) -> u32 {
 
 /// The time between one station's notes. Any member may lead, and anyone may look.
 pub(crate) fn period(Books { roster, council, .. }: &Books) -> Micros {
-    let share = |id| if council.contains(&id) { USUAL_SHARE } else { BURST_SHARE / 2.0 };
+    // A calm leaf pings, and so gets a batch, only every fourth beat.
+    let share = |id| if council.contains(&id) { USUAL_SHARE } else { BURST_SHARE / 8.0 };
     let rooms_mbit = roster.iter().map(|(id, station)| share(id) * station.link_mbit);
     let all_mbit = roster.0.len() as f32 * NOTE_BITS / 1e6;
     micros((all_mbit / rooms_mbit.fold(f32::INFINITY, f32::min)).min(600.0)).max(MIN_PERIOD)
@@ -69,15 +70,16 @@ pub(crate) struct Reader {
 }
 
 impl Reader {
-    /// How many notes may go to this child now, over a link of this speed.
-    pub fn take_batch(&mut self, now: Micros, link_mbit: f32) -> usize {
+    /// How many notes may go to this child now, over a link of this speed. A trickle still gives
+    /// no note longer than `max_gap`, or the viewer would take healthy stations for silent ones.
+    pub fn take_batch(&mut self, now: Micros, link_mbit: f32, max_gap: Micros) -> usize {
         if !self.watching || now < self.next_batch_at {
             return 0;
         }
         let notes = batch(link_mbit);
         if link_mbit < SCARCE_MBIT {
-            self.next_batch_at =
-                now + (notes as f32 * NOTE_BITS / (TRICKLE_SHARE * link_mbit)) as Micros;
+            let gap = (NOTE_BITS / (TRICKLE_SHARE * link_mbit)) as Micros;
+            self.next_batch_at = now + notes as Micros * gap.min(max_gap);
         }
         notes
     }

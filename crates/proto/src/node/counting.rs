@@ -155,11 +155,12 @@ impl Node {
     }
 
     pub(super) fn send_census_outward(&mut self, peer: StationId) {
+        let max_gap = self.census.period * 3 / 4 / self.chain.roster().0.len() as Micros;
         let watching = self.children.get_mut(peer).is_some_and(|child| child.reader.watching);
         let is_head = watching && self.path().0.len() == 1;
         let link_mbit = self.link_mbit_to(peer);
         let Some(child) = self.children.get_mut(peer) else { return };
-        let batch = child.reader.take_batch(self.now, link_mbit);
+        let batch = child.reader.take_batch(self.now, link_mbit, max_gap);
         if let Some(message) =
             self.census.outward(self.now, (peer, &mut child.reader), is_head, batch)
         {

@@ -58,7 +58,19 @@ after a restart is as long as the worst delay that anyone has reported lately.
 
 ## Still open
 
-At 3c0b55d, seeds 32244, 33009 and 38821 fail, out of the first 60,000 that were run there.
+At 3c0b55d, **99,994 of seeds 0 to 99,999 pass, and six fail** (`relaywood-sim run 100000`, under 8 minutes on
+12 threads). Those that pass hold 42.8 million accepted updates, 13.2 million rounds, 1.3 million
+faults, 130,000 lost disks, 268,000 elections and 4,686 refoundings. None of the six is a double count or
+a wrong model. Five break `progress`, and one `honest`.
+
+| seed | symptom | what is known |
+| --- | --- | --- |
+| 32244 | Sealing stops after a refounding | The founder is elected and stands down every 8 s, and the others stay 64 rounds behind it |
+| 48079 | No leader | All three members are up and whole, and none earns its vote back |
+| 38821 | Rounds grow to 7 s | Their length feeds on itself in a very small run with a liar |
+| 33009 | An honest offer is rejected | A restarted origin attached to a deposed leader, and seems to have taken its old horizon for the present one. It offered a sealed update again, and the ledger stopped it |
+| 55220 | An update is not sealed in time | Not traced |
+| 71080 | The steady spell is not reached in time | Not traced |
 
 ## Where the simulator was wrong
 

@@ -1,0 +1,44 @@
+# The journal
+
+One file for each key decision: the problem, what was tried, the numbers, and the wrong guesses. Figures
+are from the code of the time. [results.md](results.md) has the latest ones.
+
+**Where we stand**
+
+- [results.md](results.md): every scenario, on several seeds
+- [race.md](race.md): against synchronous training, and how the rival was nearly weakened
+- [since-v0.1.0.md](since-v0.1.0.md): the first whole version, and the gain since
+- [soak.md](soak.md): half an hour at a hundred times the churn
+- [outside-check.md](outside-check.md): what an independent check found on separate machines
+
+**The protocol**
+
+- [deadlines.md](deadlines.md): closing rounds without ticks or synchronised clocks
+- [relaying.md](relaying.md): prompt relaying, against one parcel per edge per round
+- [fragments-move-alone.md](fragments-move-alone.md): catching up without a whole snapshot
+- [uneven-fragments.md](uneven-fragments.md): one long fragment kept missing its rounds
+- [restarts-on-the-council.md](restarts-on-the-council.md): Raft, on disks that may be old
+- [slow-links-and-crowded-machines.md](slow-links-and-crowded-machines.md) and [slow-disks.md](slow-disks.md)
+- [operator.md](operator.md): orders, the close of a run, and recovery
+- [census.md](census.md): how any station answers for the whole run
+
+**Learning**
+
+- [whitening.md](whitening.md), [speed-not-rate.md](speed-not-rate.md) and [weight-decay.md](weight-decay.md): the optimiser
+- [look-ahead.md](look-ahead.md): none, DANA, or a forecast for each station
+- [link-bound-learning.md](link-bound-learning.md): staggered fragments and local steps
+- [task-and-baselines.md](task-and-baselines.md): what we are measured against
+
+**Hostile stations**
+
+- [norm-bound.md](norm-bound.md), [budgets.md](budgets.md) and [flip-defence.md](flip-defence.md)
+
+**Scale, and real models**
+
+- [station-costs.md](station-costs.md) and [ten-thousand-stations.md](ten-thousand-stations.md)
+- [pytorch-front.md](pytorch-front.md), [large-model-memory.md](large-model-memory.md) and [large-model-rounds.md](large-model-rounds.md)
+
+**Testing**
+
+- [what-the-simulator-found.md](what-the-simulator-found.md) and [removing-rules.md](removing-rules.md)
+- [audit.md](audit.md) and [lab-network.md](lab-network.md)

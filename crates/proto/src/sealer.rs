@@ -362,7 +362,7 @@ impl Sealer {
         let for_window = micros(loop_s) / ROUNDS_PER_LOOP;
         // A bound that the user set in sweeps must not catch stations for being slow.
         let lag_s = survey.step_s(0.98) + survey.loop_s(0.9);
-        let for_bound = settings.staleness_bound.filter(|bound| *bound > 1).map_or(0, |bound| {
+        let for_bound = settings.staleness_bound.filter(|bound| *bound > 2).map_or(0, |bound| {
             let spare = (bound / 2).min(3);
             micros(1.25 * lag_s / (bound - spare) as f32 / fragments)
         });

@@ -377,7 +377,8 @@ impl Council {
             self.ticked_at = now;
             effects.is_due(now, now + tick);
             let disk_is_stuck = self.disk_is_stuck(now, timeout);
-            let needed = self.leaderless_since.is_some_and(|since| now - since > 8 * timeout);
+            let needed = self.log().applied.voters.len() == 1
+                || self.leaderless_since.is_some_and(|since| now - since > 8 * timeout);
             let fit = self.is_voting()
                 && !disk_is_stuck
                 && (needed || !around.resting)

@@ -8,7 +8,9 @@ use crate::guard::Quarantines;
 use crate::links::BEAT;
 use crate::sealer::{Desk, MAX_WINDOW, Proposal, Sealer};
 use crate::steward::Steward;
-use crate::{Amendment, CouncilMessage, Event, File, Order, Rejection, Report, SECOND, StationId};
+use crate::{
+    Amendment, CouncilMessage, Event, File, Order, Rejection, Report, Round, SECOND, StationId,
+};
 
 /// One term as the root of the tree.
 pub(super) struct Leadership {
@@ -16,6 +18,8 @@ pub(super) struct Leadership {
     /// There is none until the chain has every seal of the earlier terms.
     sealer: Option<Sealer>,
     steward: Steward,
+    /// After a pause, someone else may lead. That is ruled out once this round has committed.
+    in_doubt_until: Round,
     /// The operator's order, until the next seal.
     pub order: Option<Order>,
     quarantines: Quarantines,
@@ -24,6 +28,18 @@ pub(super) struct Leadership {
 impl Node {
     pub(super) fn sealer(&self) -> Option<&Sealer> {
         self.leadership.as_ref()?.sealer.as_ref()
+    }
+
+    /// Stops vouching for the horizon, since a later leader may have moved it.
+    pub(super) fn doubt_the_lead(&mut self) {
+        if let Some(Leadership { sealer: Some(sealer), in_doubt_until, .. }) = &mut self.leadership
+        {
+            // A leader that stalls in every round must still be believed now and then. And before the
+            // first terms nobody has offered anything.
+            if self.chain.round() >= *in_doubt_until && sealer.tip().latest_terms().is_some() {
+                *in_doubt_until = sealer.tip().round() + 1;
+            }
+        }
     }
 
     pub(super) fn on_council(
@@ -149,6 +165,7 @@ impl Node {
                 term,
                 sealer: None,
                 steward: Steward::default(),
+                in_doubt_until: Round(0),
                 order: None,
                 quarantines: Quarantines::default(),
             });
@@ -167,7 +184,9 @@ impl Node {
         match &mut leadership.sealer {
             Some(sealer) => {
                 sealer.note_committed(self.chain.round());
-                self.fence.hear(sealer.tip().horizon(), self.now);
+                if self.chain.round() >= leadership.in_doubt_until {
+                    self.fence.hear(sealer.tip().horizon(), self.now);
+                }
             }
             None if council.is_established() && council.committed_round() == self.chain.round() => {
                 leadership.sealer =

@@ -231,8 +231,16 @@ impl Node {
         })
     }
 
-    fn stir(&mut self, now: Micros) {
+    fn set_time(&mut self, now: Micros) {
+        // A node asks to be woken more often than this, so it has been paused.
+        if now - self.now > 5 * BEAT {
+            self.doubt_the_lead();
+        }
         self.now = self.now.max(now);
+    }
+
+    fn stir(&mut self, now: Micros) {
+        self.set_time(now);
         self.stirred = true;
     }
 
@@ -362,7 +370,7 @@ impl Node {
 
     /// The trainer's latest step time, norm and loss.
     pub fn handle_sample(&mut self, now: Micros, sample: Sample) {
-        self.now = self.now.max(now);
+        self.set_time(now);
         self.sample = sample;
     }
 

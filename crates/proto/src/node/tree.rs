@@ -79,8 +79,7 @@ impl Node {
     pub(super) fn send_pulse(&mut self, peer: StationId, echo: Option<Micros>) {
         let Some(guest) = self.children.guests.get(&peer) else { return };
         let (path, rooted) = self.path();
-        let horizon =
-            self.sealer().map(|sealer| (sealer.tip().horizon(), self.now)).or(self.fence.word());
+        let horizon = self.fence.word();
         let link_mbit = self.chain.roster().get(peer).map_or(f32::INFINITY, |peer| peer.link_mbit);
         let pulse = Pulse {
             echo,

@@ -252,7 +252,9 @@ impl Node {
         }
         let clip_steps = Terms { scale, ..terms }.clip_steps(self.chain.layout().len(fragment));
         // The other half of the cap is for a backlog, and for terms that tighten before the offer.
-        let cap_steps = terms.cap_steps(self.chain.roster().size()) / 2.0;
+        // With the bound lifted the cap is only against overflow, and falls as fast as the grid does.
+        let share = if terms.cap.is_finite() { 0.5 } else { 1.0 / 64.0 };
+        let cap_steps = terms.cap_steps(self.chain.roster().size()) * share;
         let cap = cap_steps.min(clip_steps * f64::from(mass.max(fade))) as f32 * scale.grid;
         Some(Cut { fragment, mass, scale, cap })
     }

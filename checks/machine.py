@@ -150,7 +150,7 @@ class Witness:
         while self.process.poll() is None:
             time.sleep(SCRAPE_S)
             try:
-                url = (self.folder / "state" / "monitor").read_text()
+                url, *_ = (self.folder / "state" / "monitor").read_text().split()
                 lines = opener.open(f"{url}/metrics", timeout=5).read().decode().splitlines()
             except (OSError, ValueError):
                 continue

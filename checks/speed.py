@@ -88,16 +88,24 @@ def _limit_s(run: Run, edges: np.ndarray, start: np.ndarray, end) -> np.ndarray:
 
 
 def repair(run: Run) -> Finding:
-    """While a fault lasts, no station that it spared goes long without a seal."""
+    """No station goes long without a seal, unless it is away or catching up."""
     found, arrivals = Finding(), _arrivals(run)
+    longest_s = 0.0
+    for station, times in enumerate(arrivals[:, 1:]):
+        begins, ends = times[:-1], times[1:]
+        is_present = np.isfinite(ends)
+        for fault in run.faults_on(station, AWAY):
+            is_present &= (ends < fault.begin_s) | (begins > _recovered_s(run, fault))
+        silence_s = (ends[is_present] - begins[is_present]).max(initial=0)
+        found.require(silence_s <= run.plan.repair_s, f"{station}: no seal for {silence_s:.1f} s")
+        longest_s = max(longest_s, silence_s)
+    found.figures["longest_silence_s"] = round(longest_s, 3)
     for fault in run.faults:
         silences = []
         for station in _spared(run, fault, AWAY):
             times = arrivals[station]
             is_during = (times[1:] > fault.begin_s) & (times[:-1] < fault.end_s)
             silences.append((times[1:][is_during] - times[:-1][is_during]).max(initial=0))
-        worst_s = max(silences, default=0)
-        found.require(worst_s <= run.plan.repair_s, f"{fault.name}: no seal for {worst_s:.1f} s")
         found.figures[fault.name] = {"silence_s": _spread(np.array(silences))} | _hit(run, fault)
     return found
 

@@ -180,8 +180,16 @@ def one_station_hears_late(run):
 
 @caught_by(speed.repair, "no seal")
 def a_bystander_hears_nothing_during_a_fault(run):
+    del run.faults[1:]
     for line in run.stories[4]["books"]:
         line[0] += 60 * (line[0] > run.faults[0].begin_s)
+
+
+@caught_by(speed.repair, "no seal")
+def seals_stop_between_faults(run):
+    del run.faults[1:]
+    for line in run.stories[4]["books"]:
+        line[0] += 60 * (line[0] > run.faults[0].end_s + 0.5)
 
 
 @caught_by(speed.pace, "bystanders kept")

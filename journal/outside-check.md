@@ -1,0 +1,55 @@
+# Checking the promises from outside
+
+**The problem.** The lab's audit and the simulator were written with the protocol, and share its
+assumptions. The lab has no packet loss, no TCP back-off and no power cuts, and its stations are not
+deployed as users deploy theirs. So `checks/` was written from the promises and the docs, with its own
+data, baseline and checker. [docs/promises.md](../docs/promises.md) has the results.
+
+## Choices
+
+| question | options | chosen, and why |
+| --- | --- | --- |
+| Who witnesses an acceptance? | the station's record at the end; a record kept on a safe disk; a running copy | A copy, every 50 ms. A power cut may erase an update and its line together, and then nothing looks lost. A record on a safe disk would leave the real one untested. Python's receipts and the metrics are second witnesses |
+| How late is late? | the lab's formula with the run's longest round; fixed seconds | Fixed: that formula with rounds of 0.1 s. With the run's own longest round, the worst failure below would have excused itself |
+| Where is the norm bound measured? | the sealed step, by the station; the weights that a trainer reads | Both. Only the second ever failed |
+| What is a region? | a machine; a site | A site, since the docs say "may fail together". Data is skewed by machine |
+| Staleness limits | the defaults; 64 and 200 sweeps | Set, so that a cut of 45 s is refused and one of 15 s is down-weighted. The default refuses only after 80 s or more |
+
+## What it found
+
+1. **One seal moved a trainer's weights by 4.9, with a bound of 3** (12 stations, no fault; later 10.1
+   among 640). The sealed steps were under 0.6. The look-ahead multiplied them, and nothing measured
+   that. See [norm-bound.md](norm-bound.md).
+2. **Pausing one voter stopped all sealing** for the 3 s of the pause, though four of five were well. The
+   leader spared some members each sum, and still counted on the paused one. Fixed in `52a4470`.
+3. **Healing a cut stopped sealing for 43 s.** Two hundred stations replayed 450 seals, and timed each one
+   as if it were fresh, against a schedule extended backwards at the *current* length of a round. Longer
+   rounds so made longer loops, and those longer rounds: 0.1, 0.33, 1.6, 21 s. It needs more than a tenth
+   of the roster to heal at once. Fixed in `a671d43`.
+   - First wrong guess: the one-way partition, because the silence was reported under its name.
+   - Second: old TCP data arriving at the heal. Third: the rule that stretches rounds for slow links.
+   - What settled it: the lengths, times 24, were exactly bins of the histogram of loop times.
+4. **A loss of 0.2% made leaves change sponsor all through the run**, about 900 times, each with a wait.
+   **A cut left four of seven seats in one region** for good. Both were addressed in `a671d43`.
+5. A deployed station's record could not be printed, and a Python station could not take up an
+   invitation. Hence `relaywood history` and `relaywood join`.
+
+## Changes to the checker
+
+- Before the first large run: delivery counts from when the last station first started. It had blamed
+  stations that were still importing torch.
+- After the first: `repair` looks at the whole run, and not only at faults. It had seen just half of
+  finding 3. This is stricter.
+
+The schedule, the seed and the limits were never changed.
+
+## Other tests that were changed
+
+The history of the simulator, the audit and `scenarios/` was read for anything loosened.
+
+| change | outcome |
+| --- | --- |
+| The lab's test of overlapping faults spared a council seat (`7f0afd9`) | The old test was beyond the documented limit, but the new one never lost a seat. There are now two cases |
+| The suite's seeds fell from 600 to 400, and the council tests' storm from 40 s to 20 s | Both were for time, and both were restored |
+| A lone founder's disk was never rolled back (`8770720`) | It hid a real fork. Narrowed in `215e4f8`, and documented as a limit |
+| Python's test of a kill ends by `finish`, and not by the clock | As strict. The hang behind it got its own test |

@@ -91,7 +91,8 @@ def a_station_stops_short(run):
 
 @caught_by(safety.receipts, "was told")
 def a_receipt_has_the_wrong_verdict(run):
-    next(entry for entry in trainer_diary(run) if "applied" in entry)[3] = "refused"
+    seal = busy_seal(run)
+    trainer_diary(run).append([0, "receipt", seal["full"][-1], "refused", seal["round"], None])
 
 
 @caught_by(safety.receipts, "unlike its record")
@@ -101,8 +102,9 @@ def a_receipt_is_for_an_update_that_a_power_cut_erased(run):
 
 @caught_by(safety.receipts, "one of each")
 def a_receipt_never_comes(run):
-    diary = trainer_diary(run)
-    diary.remove([entry for entry in diary if "applied" in entry][-1])
+    story = run.stories[-1]
+    story["accepted"].append(["11/00000000/0", 0, 1, 1.0, 0, len(story["lives"]) - 1])
+    trainer_diary(run).append([0, "receipt", "11/00000000/0", "accepted", None, None])
 
 
 @caught_by(safety.receipts, "counted")
@@ -192,10 +194,14 @@ def seals_stop_between_faults(run):
         line[0] += 60 * (line[0] > run.faults[0].end_s + 0.5)
 
 
-@caught_by(speed.pace, "bystanders kept")
+@caught_by(speed.pace, "bystanders kept 0.949")
 def bystanders_slow_down(run):
-    for note in (n for story in run.stories for life in story["lives"] for n in life["notes"]):
-        note[2] *= 0.9
+    # The samples are made up whole, so that it does not matter what pace this machine kept.
+    fault = run.faults[0]
+    for story, station in zip(run.stories, run.plan.stations, strict=True):
+        steps = 0.949 * station.steps_per_s * fault.length_s
+        notes = [[fault.begin_s, "metrics", 0], [fault.end_s, "metrics", steps]]
+        story["lives"] = [{"notes": notes}]
 
 
 @caught_by(speed.accuracy, "over a point")

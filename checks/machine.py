@@ -68,7 +68,11 @@ class Machine:
 
     def run(self, invitation: Path) -> None:
         """Starts every station, and watches until all have exited. None is ever started again."""
-        witnesses = [Witness(self, station, invitation) for station in self.stations]
+        witnesses = [Witness(self, s, invitation) for s in self.stations if s.client == "torch"]
+        # Importing torch can take long, and the run's clock should not start without these.
+        while any(witness.is_awaited() for witness in witnesses):
+            time.sleep(MIRROR_S)
+        witnesses += [Witness(self, s, invitation) for s in self.stations if s.client != "torch"]
         for witness in witnesses:
             threading.Thread(target=witness.scrape, daemon=True).start()
         threading.Thread(target=self._send_junk, daemon=True).start()
@@ -130,6 +134,10 @@ class Witness:
 
     def _note(self, *fields) -> None:
         self.notes.write(json.dumps([time.time(), *fields]) + "\n")
+
+    def is_awaited(self) -> bool:
+        """Whether this is the station's first life, and it has yet to come up."""
+        return self.mirror.name == "life-00" and not self._records() and self.process.poll() is None
 
     def watch(self) -> bool:
         """Copies the record's new bytes. False once the station has exited."""

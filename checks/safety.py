@@ -7,8 +7,8 @@ from collections import Counter, defaultdict
 from .run import Finding, Run, Update, manifest
 
 RECEIPTS = {"applied": "full", "down-weighted": "down_weighted", "refused": "refused"}
-#: Lines written this shortly before a power cut may not have been mirrored.
-UNWITNESSED_S = 1.0
+#: A fault takes effect within this long of the time that is given for it.
+ONSET_S = 1.0
 
 
 def exactly_once(run: Run) -> Finding:
@@ -36,10 +36,16 @@ def exactly_once(run: Run) -> Finding:
 
 
 def _went_with_disk(run: Run, update: Update) -> bool:
-    """Only an update that was too new to have been due may go with its machine."""
-    window_s = run.plan.delivery_s + run.plan.repair_s
-    faults = run.faults_on(update.station, {"replace"}) if update.at_s else []
-    return any(-UNWITNESSED_S < f.begin_s - update.at_s < window_s for f in faults)
+    """An update may go with its machine, unless it had been passed over by many rounds.
+
+    How many seconds it may have waited is for the check of delivery to say.
+    """
+    for fault in run.faults_on(update.station, {"replace"}) if update.at_s else []:
+        books = run.stories[update.station]["books"]
+        passed = sum(e == "applied" and update.at_s < at_s < fault.begin_s for at_s, e, _ in books)
+        if update.at_s < fault.begin_s + ONSET_S and passed <= run.plan.refuse_after:
+            return True
+    return False
 
 
 def same_everywhere(run: Run) -> Finding:
@@ -221,9 +227,9 @@ def identical_models(run: Run) -> Finding:
     """The run closes by itself, and every client ends with the same bits."""
     found, models = Finding(), Counter()
     for story in run.stories:
-        model = story["model"] or next(run.diary(story, "final"), [None])[0]
-        found.require(model is not None, f"station {story['number']} has no final model")
-        models[model] += 1
+        finals = {story["model"] or None, *(note[0] for note in run.diary(story, "final"))} - {None}
+        found.require(bool(finals), f"station {story['number']} has no final model")
+        models.update(finals)
     found.require(len(models) == 1, f"the models differ: {list(models.values())}")
     found.figures = {"stations": models.total(), "different_models": len(models)}
     return found

@@ -6,6 +6,7 @@ import numpy as np
 
 from .plan import AWAY, STOPPED, Fault
 from .run import Finding, Run
+from .safety import ONSET_S
 
 LEAST_PACE = 0.95
 
@@ -78,6 +79,17 @@ def delivery(run: Run) -> Finding:
         "as_faults_begin_s": _spread(took[in_faults]),
         "by_fault": by_fault,
     }
+    return found
+
+
+def losses_are_recent(run: Run) -> Finding:
+    """Only an update that was too new to have been due may go with a destroyed disk."""
+    found, window_s = Finding(), run.plan.delivery_s + run.plan.repair_s
+    for name in run.updates.keys() - run.verdicts.keys():
+        update = run.updates[name]
+        faults = run.faults_on(update.station, {"replace"}) if update.at_s else []
+        is_recent = any(-ONSET_S < fault.begin_s - update.at_s < window_s for fault in faults)
+        found.require(is_recent, f"{name} was overdue, and was never sealed")
     return found
 
 
@@ -172,4 +184,4 @@ def accuracy(run: Run) -> Finding:
     return found
 
 
-CHECKS = [delivery, repair, pace, accuracy]
+CHECKS = [delivery, losses_are_recent, repair, pace, accuracy]

@@ -52,7 +52,14 @@ def an_update_is_lost(run):
     busy_seal(run)["full"].pop()
 
 
-@caught_by(safety.exactly_once, "lost")
+@caught_by(safety.exactly_once, "9/0/0 was accepted, and lost")
+def an_update_that_was_passed_over_is_blamed_on_a_destroyed_disk(run):
+    story = run.stories[run.plan.on(run.faults[-1].machines[0])[0].number]
+    story["books"] += [[2, "applied", 0]] * (run.plan.refuse_after + 1)
+    story["accepted"].append(["9/0/0", 1, 1, 1.0, 0, 0])
+
+
+@caught_by(speed.losses_are_recent, "9/0/0 was overdue")
 def an_old_update_is_blamed_on_a_destroyed_disk(run):
     station = run.plan.on(run.faults[-1].machines[0])[0].number
     run.stories[station]["accepted"].append(["9/0/0", run.faults[0].begin_s, 1, 1.0, 0, 0])

@@ -25,8 +25,8 @@ entry that the member acknowledged and forgot can still commit *after* the other
 member first has them all raise their terms, by 2²⁰ so as to pass any term it may have voted in, and only
 then takes their logs. It copies no log; it only refuses to vote below the highest.
 
-The simulator has directed cases for both, and each fails with its rule removed
-([simulator.md](../docs/simulator.md)).
+The simulator shows that raising the terms is needed. The barrier is reasoned only: no test fails without it
+([removing-rules.md](removing-rules.md)).
 
 ## The price
 

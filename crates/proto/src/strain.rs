@@ -3,7 +3,7 @@
 //! If the link cannot bring one sum a round, the station would fall behind for ever, so it asks the
 //! leader for longer rounds. If it cannot take the sums to the children, the station lets them go.
 
-use crate::{MS, Micros, Round, SECOND};
+use crate::{Layout, MS, Micros, Round, SECOND};
 
 /// How long a request for longer rounds stands. Then the link is tried at the usual pace again.
 const HOLD: Micros = 10 * SECOND;
@@ -20,6 +20,9 @@ struct Queue {
 
 #[derive(Default)]
 pub(crate) struct Strain {
+    /// Where the links set the pace, queues are usual and fast links are few. A relay that rested would
+    /// pass its children to a slower one, which would rest in turn, and the tree would fall apart.
+    never_rests: bool,
     queue: Option<Queue>,
     pulse_at: Micros,
     /// The length of round that the link needs, and until when to say so.
@@ -30,6 +33,10 @@ pub(crate) struct Strain {
 }
 
 impl Strain {
+    pub fn new(layout: &Layout) -> Strain {
+        Strain { never_rests: layout.fragments > 1, ..Strain::default() }
+    }
+
     /// A pulse overtakes the seals that wait for the link, so it shows how many do. While some always
     /// do, they arrive as fast as the link can bring them.
     pub fn note_pulse(&mut self, now: Micros, parents: Round, ours: Round, period: Micros) {
@@ -82,12 +89,12 @@ impl Strain {
     }
 
     pub fn is_choked(&self) -> bool {
-        self.choked_since.is_some()
+        !self.never_rests && self.choked_since.is_some()
     }
 
     /// Whether this station should neither relay nor lead for now.
     pub fn is_resting(&self, now: Micros) -> bool {
-        self.resting_until.is_some_and(|until| now < until)
+        !self.never_rests && self.resting_until.is_some_and(|until| now < until)
     }
 }
 

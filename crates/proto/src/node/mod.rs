@@ -216,7 +216,7 @@ impl Node {
             barrier: Barrier::default(),
             links: Links::new(settings.busy_time()),
             uplink: Uplink::new(me, plan.choices(chain.roster(), me)),
-            strain: Strain::default(),
+            strain: Strain::new(chain.layout()),
             children: Children::new(settings.busy_time()),
             budgets: Budgets::default(),
             conduct: Conduct::new(layout.fragments),

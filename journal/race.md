@@ -28,8 +28,8 @@ rival at 78.5%. Every check of the audit held in all of these runs.
 **The target of 2 is met narrowly, on one seed. The aim of 4 is not.** Against the luckiest of the 26
 plans that the search tried, the ratio is under 2. The curves are nearly flat at the mark, so the times
 are noisy: the run with no faults was the slower of ours, and the two real rivals took about 30 s more
-than the same plan did in virtual time. The rivals for seeds 2 and 3 had not finished when
-this was written.
+than the same plan did in virtual time. The rivals for seeds 2 and 3 were stopped before they finished.
+In the study's virtual time, three seeds gave 50 to 59 s against 136 to 157 s.
 
 On `starved.toml` (seed 1) Relaywood reached the mark at 75.2 s, with the busy machine holding its
 stations to 85% of their pace. The real rival, with our coding, took 223.8 s (2.98). A bf16 ring, at

@@ -211,9 +211,11 @@ def bystanders_slow_down(run):
         story["lives"] = [{"notes": notes}]
 
 
-@caught_by(speed.accuracy, "over a point")
+@caught_by(speed.accuracy, "98.99% is over a point")
 def the_baseline_is_better(run):
-    run.baseline["accuracy"] = run.stories[0]["accuracy"] + 1.011
+    run.baseline["accuracy"] = 100
+    for story in run.stories:
+        story["accuracy"] = 98.99
 
 
 @pytest.mark.parametrize("check", safety.CHECKS)

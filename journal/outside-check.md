@@ -33,6 +33,10 @@ data, baseline and checker. [docs/promises.md](../docs/promises.md) has the resu
    **A cut left four of seven seats in one region** for good. Both were addressed in `a671d43`.
 5. A deployed station's record could not be printed, and a Python station could not take up an
    invitation. Hence `relaywood history` and `relaywood join`.
+6. **Not fixed: delivery can miss its limit**, by up to 3.5 s, with a slow disk under the leader or while
+   a leaf waits for a new sponsor. The last pass had no miss, but its slow disk was not the leader's.
+7. **Not explained:** on a machine with a load of 250, a rehearsal's council of five, with two just
+   killed, sealed almost nothing for the 4 s before the next fault, and its new leader stood down.
 
 ## Changes to the checker
 
@@ -41,7 +45,15 @@ data, baseline and checker. [docs/promises.md](../docs/promises.md) has the resu
 - After the first: `repair` looks at the whole run, and not only at faults. It had seen just half of
   finding 3. This is stricter.
 
-The schedule, the seed and the limits were never changed.
+- The rehearsal in the test suite failed three ways on an overloaded machine.
+  - Importing torch took so long that the run closed before its faults. Stations now wait for it.
+  - Updates that had waited 10 to 16 s, mostly without a quorum, went with a destroyed disk. The suite now
+    counts the rounds that passed them over. The limit in seconds is unchanged, as `losses_are_recent`, but
+    only `judge` applies it.
+  - Some doctorings depended on the real run's figures. They are now made up whole.
+
+On separate machines, the schedule, the seed and the limits were never changed. One start was abandoned
+after a minute, because the witness could not read the stations' metrics.
 
 ## Other tests that were changed
 

@@ -44,7 +44,7 @@ link among many good ones. Where the links set the pace, queues are usual and th
 
 Since `fd90133`, no relay rests in a run with several fragments. Squeezed onto one core for 40 s and then let go,
 the old code made 443 changes of parent, with a median delivery of 23 s. The new made 145, with 0.31 s, and
-kept the bound.
+kept the bound. Seed 1, run again on that commit on a quieter machine, ended at 82.12% and passed the mark at 66 s.
 
 ## What is still wrong
 

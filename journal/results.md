@@ -5,7 +5,7 @@ relaywood lab run scenarios/NAME.toml --set seed=N --out DIR
 ```
 
 These are all the runs of these scenarios that were finished on `59bf55f`, with `deep` from `f3de2b4`, four
-small fixes earlier. In every one the models were identical, and no update was lost or duplicated.
+small fixes earlier, and once more on the latest code. That run's p99 is worse, and we have not found out why. In every one the models were identical, and no update was lost or duplicated.
 
 `deep` had 24 idle cores to itself. The others shared 32 cores, up to a dozen runs at once, and those marked †
 ran while that machine had no idle time at all. Only `harrowgate` and `deep` wrote to a real disk; the rest kept
@@ -19,6 +19,7 @@ their files in memory.
 | deep 1 | 80.15 | 76.99 | 37 | 1.26 | 1.39 | 0.53 | held |
 | deep 2 | 81.07 | 78.10 | 29 | 1.51 | 1.70 | 0.51 | held |
 | deep 3 | 81.63 | 78.15 | 30 | 0.96 | 1.47 | 0.54 | held |
+| deep 1, on `fd90133` | 80.65 | 76.99 | 35 | 2.19 | 1.65 | 0.48 | held |
 | outages 1 † | 80.78 | 78.90 | 86 | 1.11 | 0.93 | 0.76 | held |
 | outages 2 † | 81.27 | 79.12 | 92 | 1.00 | 1.22 | 0.80 | held |
 | outages 3 † | 82.02 | 80.44 | 78 | 1.14 | 1.02 | 0.76 | held |

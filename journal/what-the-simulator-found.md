@@ -56,21 +56,23 @@ council of three through two. It is now the other way round.
 The fourth row came back four times. Each fix dealt with one way in, and the weakness remains: the wait
 after a restart is as long as the worst delay that anyone has reported lately.
 
+## The last seeds
+
+At 3c0b55d, six of seeds 0 to 99,999 failed. Five are fixed:
+
+| seed | symptom | cause | fix |
+| --- | --- | --- | --- |
+| 32244 | Sealing stops after a refounding | The lone voter rested, as a leader with a choked link should, and nobody could take over | A lone voter keeps the lead |
+| 38821, 71080 | Rounds grow to 3 or 7 s | Rounds were lengthened to fit a staleness bound of 2, which no length can | Only bounds above 2 lengthen rounds |
+| 33009 | An honest offer is rejected | A paused leader, since deposed, gave its old horizon as fresh | After a pause it vouches for none until it commits again |
+| 55220 | An update is not sealed in time | With the norm bound lifted, it no longer fitted a finer grid | More room under that cap |
+
 ## Still open
 
-At 3c0b55d, **99,994 of seeds 0 to 99,999 pass, and six fail** (`relaywood-sim run 100000`, under 8 minutes on
-12 threads). Those that pass hold 42.8 million accepted updates, 13.2 million rounds, 1.3 million
-faults, 130,000 lost disks, 268,000 elections and 4,686 refoundings. None of the six is a double count or
-a wrong model. Five break `progress`, and one `honest`.
-
-| seed | symptom | what is known |
-| --- | --- | --- |
-| 32244 | Sealing stops after a refounding | The founder is elected and stands down every 8 s, and the others stay 64 rounds behind it |
-| 48079 | No leader | All three members are up and whole, and none earns its vote back |
-| 38821 | Rounds grow to 7 s | Their length feeds on itself in a very small run with a liar |
-| 33009 | An honest offer is rejected | A restarted origin attached to a deposed leader, and seems to have taken its old horizon for the present one. It offered a sealed update again, and the ledger stopped it |
-| 55220 | An update is not sealed in time | Not traced |
-| 71080 | The steady spell is not reached in time | Not traced |
+At fd90133, **99,999 of seeds 0 to 99,999 pass** (`relaywood-sim run 100000`, 9 minutes on 15 threads), with
+41.9 million accepted updates, 1.3 million faults and 130,000 lost disks. In seed 48079, a council of three
+restarts, one member is wiped before it has recovered, and none earns its vote back. Sealing stops; nothing is
+sealed wrongly. The cause is not known.
 
 ## Where the simulator was wrong
 

@@ -21,7 +21,14 @@ The record grows by 6 MB an hour. The state rises and falls with its compactions
   37 s where 11.1 s was allowed. The one that I traced is a partly trusted leaf. It changed parent three
   times in ten seconds while seals were coming unevenly, and could offer nothing for 18 s, because each
   new sponsor must wait out the old one's open rounds. [slow-disks.md](slow-disks.md) met the same thing.
-  `a671d43` changed when a leaf takes a new sponsor. The soak has not been run since.
+  `a671d43` changed when a leaf takes a new sponsor.
 - **The largest station's memory was still creeping up**, by 8 MB in 26 minutes. The median's rose by
   0.7 MB, but most stations had been restarted by then, which hides slow growth. Whether the largest
   levels off is not known.
+
+## The second run
+
+At `59bf55f`, with the stations' files in memory, every check held, the delivery bound included. All 501,291
+updates had their verdicts, and the models were identical, at 81.5%. Delivery took 1.0 s at p99 and 4.2 s at worst.
+After 4, 16 and 29 minutes, the largest station's memory was 23.7, 26.4 and 25.2 MB, and the median's 18.0,
+18.3 and 18.2. The state stayed under 1.7 MB, and the record again grew by 6 MB an hour.

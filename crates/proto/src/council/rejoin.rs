@@ -14,7 +14,11 @@
 
 use std::collections::BTreeMap;
 
-use super::wire::{Position, Standing};
+use super::election::ELECTION_TICKS;
+use super::wire::{Body, Position, Standing};
+use super::{Circumstances, Council, send};
+use crate::effects::Effects;
+use crate::links::BEAT;
 use crate::{Micros, StationId};
 
 /// More terms than any failing election goes through.
@@ -101,6 +105,68 @@ impl Rejoin {
             Rejoin::Asking(_) => false,
             Rejoin::Behind { floor, admitted, .. } => !admitted && theirs >= *floor,
             Rejoin::Done => true,
+        }
+    }
+}
+
+impl Council {
+    pub(super) fn standing(&self) -> Standing {
+        let raft = &self.raft.raft;
+        let has_log = self.members().any(|id| id == self.me);
+        let last = Position { term: raft.raft_log.last_term(), index: raft.raft_log.last_index() };
+        let led = raft.leader_id != 0 && raft.election_elapsed < ELECTION_TICKS;
+        let voters = (self.log().applied.position, self.log().applied.voters.clone());
+        Standing { term: raft.term, last: has_log.then_some(last), led, voters }
+    }
+
+    /// Enters `term` as if we had already voted in it, as we may have.
+    pub(super) fn raise_term(&mut self, term: u64) {
+        let raft = &mut self.raft.raft;
+        if term > raft.term {
+            raft.become_follower(term, 0);
+        }
+        if term == raft.term && raft.vote == 0 {
+            raft.vote = raft.id;
+        }
+    }
+
+    pub(super) fn advance_rejoin(
+        &mut self,
+        now: Micros,
+        around: &Circumstances,
+        timeout: Micros,
+        effects: &mut Effects,
+    ) {
+        if let Rejoin::Asking(Inquiry { raise_to, .. }) = self.rejoin {
+            self.raise_term(raise_to);
+        }
+        let (standing, members) = (self.standing(), self.log().applied.clone());
+        match &mut self.rejoin {
+            Rejoin::Asking(inquiry) => {
+                inquiry.note(now, self.me, Standing { led: false, ..standing });
+                // A member with no log can only wait for a leader.
+                let voters = standing.last.map_or(Vec::new(), |_| inquiry.latest_voters());
+                if let Some(floor) = inquiry.review(now, &voters, 4 * timeout) {
+                    self.rejoin = Rejoin::Behind { floor, admitted: false, since: now };
+                } else if inquiry.asked_at.is_none_or(|at| effects.is_due(now, at + BEAT)) {
+                    inquiry.asked_at = Some(now);
+                    let body = Body::Rejoin { nonce: inquiry.nonce, raise_to: inquiry.raise_to };
+                    let unseated = members.members().filter(|id| !around.seats.contains(id));
+                    for peer in around.seats.iter().copied().chain(unseated) {
+                        send(peer, body.clone(), effects);
+                    }
+                }
+            }
+            Rejoin::Behind { floor, .. } if standing.last >= Some(*floor) => {
+                self.rejoin = Rejoin::Done
+            }
+            Rejoin::Behind { since, .. } if standing.led => *since = now,
+            // Whoever had the floor's log has gone.
+            Rejoin::Behind { since, .. } if now - *since > 8 * timeout => {
+                self.nonce = self.nonce.wrapping_add(1);
+                self.rejoin = Rejoin::Asking(Inquiry::new(now, self.nonce));
+            }
+            _ => {}
         }
     }
 }

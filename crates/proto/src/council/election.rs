@@ -1,0 +1,92 @@
+//! When a member stands for the lead. Raft counts ticks, and this decides how long a tick is.
+
+use raft::StateRole;
+
+use super::rejoin::TERM_LEAP;
+use super::wire::{raft_id, station_of};
+use super::{Circumstances, Council};
+use crate::effects::Effects;
+use crate::{MS, Micros, SECOND, StationId};
+
+/// A tick is this fraction of the election timeout, which follows the measured delays.
+pub(super) const ELECTION_TICKS: usize = 10;
+pub(super) const HEARTBEAT_TICKS: usize = 2;
+/// Members stand for election one after another, this many ticks apart, so votes are seldom split.
+const STAGGER_TICKS: usize = 3;
+const MIN_TIMEOUT: Micros = 220 * MS;
+
+pub(super) struct Timer {
+    ticked_at: Micros,
+    last_leader: Option<StationId>,
+    leaderless_since: Option<Micros>,
+}
+
+impl Timer {
+    pub fn new(now: Micros) -> Timer {
+        Timer { ticked_at: now, last_leader: None, leaderless_since: None }
+    }
+}
+
+impl Council {
+    pub(super) fn election_timeout(&mut self, now: Micros, around: &Circumstances) -> Micros {
+        let leader = station_of(self.raft.raft.leader_id);
+        self.timer.last_leader = leader.or(self.timer.last_leader);
+        self.timer.leaderless_since =
+            leader.is_none().then(|| self.timer.leaderless_since.unwrap_or(now));
+        // Without a leader nothing is written, so a figure from a stall would never be corrected.
+        let sync = self.writes.usual_sync().min(SECOND);
+        let measured = 2 * around.round_trip + 3 * sync + 50 * MS;
+        // If elections keep failing, something is slower than was measured.
+        let struggle = self.timer.leaderless_since.map_or(0, |since| (now - since) / 4);
+        let struggle = struggle.min(SECOND.max(3 * self.writes.latest_sync));
+        measured.max(MIN_TIMEOUT).max(struggle)
+    }
+
+    /// A leader whose connection has closed need not be waited for. If it is in fact alive, the others
+    /// will turn down the pre-vote.
+    pub fn handle_disconnected(&mut self, now: Micros, peer: StationId) {
+        if self.raft.raft.leader_id == raft_id(peer) {
+            self.raft.raft.election_elapsed = self.raft.raft.election_elapsed.max(ELECTION_TICKS);
+            self.timer.ticked_at = now - SECOND;
+        }
+    }
+
+    pub(super) fn tick(
+        &mut self,
+        now: Micros,
+        around: &Circumstances,
+        timeout: Micros,
+        effects: &mut Effects,
+    ) {
+        let tick = timeout / ELECTION_TICKS as Micros;
+        // Ticks missed in a pause are not made up: the others' messages have not been read either.
+        if effects.is_due(now, self.timer.ticked_at + tick) {
+            self.timer.ticked_at = now;
+            effects.is_due(now, now + tick);
+            let disk_is_stuck = self.disk_is_stuck(now, timeout);
+            let needed = self.log().applied.voters.len() == 1
+                || self.timer.leaderless_since.is_some_and(|since| now - since > 8 * timeout);
+            let fit = self.is_voting()
+                && !disk_is_stuck
+                && (needed || !around.resting)
+                && around.reached >= Some(self.log().base.round);
+            let others = around.seats.iter().filter(|id| Some(**id) != self.timer.last_leader);
+            let rank = others.take_while(|id| **id != self.me).count();
+            let raft = &mut self.raft.raft;
+            if !fit && raft.state != StateRole::Follower {
+                raft.become_follower(raft.term, 0);
+            }
+            // This replaces the library's own draw, which a seed could not replay.
+            let mut turn = ELECTION_TICKS + 1 + rank * STAGGER_TICKS;
+            // Two members that have split a vote may hold the same rank, and would split the next.
+            let stood = raft.vote == raft.id && !raft.term.is_multiple_of(TERM_LEAP);
+            if stood && raft.leader_id == 0 {
+                turn += self.nonce.rotate_right(4 * (raft.term % 16) as u32) as usize % 16;
+            }
+            // A lone voter wins at once, and the library would panic if its log were not synced.
+            let stands = fit && raft.raft_log.persisted == raft.raft_log.last_index();
+            raft.set_randomized_election_timeout(if stands { turn } else { usize::MAX - 1 });
+            self.raft.tick();
+        }
+    }
+}

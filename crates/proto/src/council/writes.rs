@@ -1,0 +1,142 @@
+//! Raft's writes on their way to the disk, and the messages that wait for them.
+
+use std::collections::VecDeque;
+
+use raft::eraftpb::{self, MessageType};
+
+use super::Council;
+use super::wire::{Base, Entry, Purpose};
+use crate::effects::Effects;
+use crate::schedule::Recent;
+use crate::{File, Micros, Ticket};
+
+/// A member with this many writes that have not finished takes no more entries.
+const MAX_UNSYNCED: usize = 256;
+
+/// One batch of Raft's work, waiting for the disk.
+struct Unsynced {
+    ticket: Option<Ticket>,
+    since: Micros,
+    number: u64,
+    /// The log's last index at the time, and how long the other members took to commit that far.
+    index: u64,
+    others_took: Option<Micros>,
+    messages: Vec<eraftpb::Message>,
+}
+
+pub(super) struct Writes {
+    unsynced: VecDeque<Unsynced>,
+    sync_times: Recent,
+    /// How long the latest write took.
+    pub latest_sync: Micros,
+    sync_timed_at: Micros,
+}
+
+impl Writes {
+    pub fn new(now: Micros) -> Writes {
+        Writes {
+            unsynced: VecDeque::new(),
+            sync_times: Recent::default(),
+            latest_sync: 0,
+            sync_timed_at: now,
+        }
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.unsynced.len() < MAX_UNSYNCED
+    }
+
+    pub fn usual_sync(&self) -> Micros {
+        self.sync_times.quantile(0.4).unwrap_or(0)
+    }
+}
+
+impl Council {
+    pub fn handle_synced(&mut self, now: Micros, ticket: Ticket) {
+        if let Some(batch) =
+            self.writes.unsynced.iter_mut().find(|batch| batch.ticket == Some(ticket))
+        {
+            batch.ticket = None;
+            self.writes.latest_sync = now - batch.since;
+            // One stall holds up many writes, and must not fill the record by itself.
+            if batch.since >= self.writes.sync_timed_at {
+                self.writes.sync_times.push(now, now - batch.since);
+                self.writes.sync_timed_at = now;
+            }
+        }
+    }
+
+    /// Hands Raft's work to the disk, and sends what the disk no longer holds up.
+    pub(super) fn advance_writes(&mut self, now: Micros, effects: &mut Effects) {
+        while self.finish_synced(effects) || self.raft.has_ready() {
+            if self.raft.has_ready() {
+                self.take_ready(now, effects);
+            }
+        }
+    }
+
+    /// Whether this member should leave the lead to another. A leader does so only if the others' disks
+    /// are much faster than its own: when all are slow, an election would only add to the delay.
+    pub(super) fn disk_is_stuck(&mut self, now: Micros, timeout: Micros) -> bool {
+        let committed = self.raft.raft.raft_log.committed;
+        for batch in self.writes.unsynced.iter_mut().take_while(|batch| batch.index <= committed) {
+            batch.others_took.get_or_insert(now - batch.since);
+        }
+        let leads = self.leading_term().is_some();
+        self.writes.unsynced.front().is_some_and(|batch| {
+            let usual = if leads { batch.others_took } else { Some(0) };
+            usual.is_some_and(|usual| now - batch.since > 8 * timeout.max(usual))
+        })
+    }
+
+    fn take_ready(&mut self, now: Micros, effects: &mut Effects) {
+        let mut ready = self.raft.ready();
+        let log = self.raft.mut_store();
+        let restored = Base::from_raft(ready.snapshot()).map(|base| log.restore(base)).is_some();
+        let records = log.update(ready.hs(), ready.entries());
+        let ticket = if restored {
+            self.delivered = log.base.position.index;
+            Some(effects.replace(File::Council, log.records()))
+        } else {
+            (!records.is_empty()).then(|| effects.append(File::Council, records))
+        };
+        for entry in ready.take_committed_entries().iter().map(Entry::from_raft) {
+            self.raft.mut_store().applied.pass(&entry);
+            if let Purpose::Seat(change) = entry.purpose {
+                _ = self.raft.apply_conf_change(&change.to_raft());
+            }
+        }
+        // An answer to a heartbeat promises nothing, so a slow disk need not make us look dead.
+        let is_prompt = |m: &eraftpb::Message| m.msg_type == MessageType::MsgHeartbeatResponse;
+        let (prompt, messages): (Vec<_>, _) =
+            ready.take_persisted_messages().into_iter().partition(is_prompt);
+        let sendable = [ready.take_messages(), prompt].concat();
+        match self.writes.unsynced.back_mut() {
+            Some(last) if ticket.is_none() && messages.is_empty() => last.number = ready.number(),
+            _ => self.writes.unsynced.push_back(Unsynced {
+                ticket,
+                since: now,
+                number: ready.number(),
+                index: self.raft.raft.raft_log.last_index(),
+                others_took: None,
+                messages,
+            }),
+        }
+        self.raft.advance_append_async(ready);
+        self.send_raft(sendable, effects);
+    }
+
+    /// Acts on the batches that are durable. Returns whether there were any.
+    fn finish_synced(&mut self, effects: &mut Effects) -> bool {
+        let synced = self.writes.unsynced.iter().take_while(|batch| batch.ticket.is_none()).count();
+        for batch in self.writes.unsynced.drain(..synced).collect::<Vec<_>>() {
+            self.raft.on_persist_ready(batch.number);
+            self.send_raft(batch.messages, effects);
+        }
+        let log = &self.raft.raft.raft_log;
+        self.raft.advance_apply_to(
+            self.log().applied.position.index.min(log.persisted).max(log.applied),
+        );
+        synced > 0
+    }
+}

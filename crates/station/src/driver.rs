@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::disk::{Disk, Report, State};
 use crate::monitor::Logger;
-use crate::net::{Door, Input, Network, Tls};
+use crate::net::{Endpoint, Input, Network, Tls};
 use crate::record::Recorder;
 use crate::station::Shared;
 use crate::{Config, Error, Observer, Receipt, Result};
@@ -48,7 +48,7 @@ impl Driver {
     ) -> Result<Self> {
         let (input_sender, inputs) = mpsc::channel(MAX_INPUTS);
         let (report_sender, reports) = mpsc::unbounded_channel();
-        let door = Arc::new(Door {
+        let endpoint = Arc::new(Endpoint {
             tls: Tls::new(&config.identity, shared.traffic.clone()),
             transport: config.transport.clone(),
             run: config.genesis.digest(),
@@ -60,7 +60,7 @@ impl Driver {
         if let Some(address) = config.listen.clone().or(on_roster) {
             let listener = config.transport.listen(&address);
             let listener = listener.map_err(|cause| Error::Listen { address, cause })?;
-            tokio::spawn(door.clone().serve(listener));
+            tokio::spawn(endpoint.clone().serve(listener));
         }
         let mut recorder = Recorder::start(&config, me, node.incarnation())?;
         drop(node);
@@ -70,7 +70,7 @@ impl Driver {
         }
         Ok(Driver {
             disk: state.into_disk(&config.genesis, recorder.barrier(), report_sender)?,
-            network: Network::new(door, me, config.tap),
+            network: Network::new(endpoint, me, config.tap),
             logger: Logger::default(),
             observer: config.observer,
             events: Vec::new(),

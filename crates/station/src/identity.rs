@@ -97,10 +97,11 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let (path, identity) = (folder.path().join("key"), Identity::generate());
         identity.save(&path).unwrap();
+        assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o600);
         assert!(Identity::generate().save(&path).is_err());
         assert_eq!(Identity::load(&path).unwrap().public_key(), identity.public_key());
 
-        fs::set_permissions(&path, fs::Permissions::from_mode(0o644)).unwrap();
+        fs::set_permissions(&path, fs::Permissions::from_mode(0o640)).unwrap();
         assert!(Identity::load(&path).err().unwrap().to_string().contains("chmod 600"));
     }
 }

@@ -1,6 +1,6 @@
 //! The operator: founds a run, changes its roster, ends it, and rescues it.
 //!
-//! The operator's machine takes no part in training. It visits stations only when a command is given.
+//! The operator's machine takes no part in training. It contacts stations only when a command is given.
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -16,11 +16,11 @@ use tokio::task::JoinSet;
 use super::invitation::{self, Invitation};
 use super::{Architecture, Rate};
 use crate::disk::create_folder;
-use crate::net::{Reply, Request, Tls, visit};
+use crate::net::{Reply, Request, Tls, ask};
 use crate::{Error, Identity, Result};
 
-const VISIT_LIMIT: Duration = Duration::from_secs(5);
-const MAX_VISITS: usize = 200;
+const REQUEST_LIMIT: Duration = Duration::from_secs(5);
+const MAX_REQUESTS: usize = 200;
 const RETRY_AFTER: Duration = Duration::from_millis(250);
 /// Longer than any election. A council without a leader for this long has lost its majority.
 const LEADERLESS_LIMIT: Duration = Duration::from_secs(10);
@@ -133,7 +133,7 @@ impl Operator {
 
     /// Asks every station that may relay how it stands, and takes the newest books among them.
     pub fn survey(&mut self) -> Result<Vec<(StationId, io::Result<Status>)>> {
-        let replies = self.visit(self.relays(), Request::Standing)?;
+        let replies = self.ask(self.relays(), Request::Status)?;
         if let Some((station, _)) = answered(&replies).max_by_key(|(_, reply)| progress(reply)) {
             self.take_books(station)?;
         }
@@ -148,7 +148,7 @@ impl Operator {
             // Once the leader has answered, dead members need not be waited for.
             let epoch = self.books().mandate.epoch();
             let leads = |reply: &Reply| reply.status.leading && reply.epoch >= epoch;
-            let replies = self.visit_until(asked, Request::Standing, leads)?;
+            let replies = self.ask_until(asked, Request::Status, leads)?;
             let newest =
                 answered(&replies).max_by_key(|(_, r)| (r.epoch, r.status.leading, progress(r)));
             if let Some((station, reply)) = newest
@@ -179,7 +179,7 @@ impl Operator {
                 return Err(Error::Refused("the council has not sealed the order".to_owned()));
             }
             // A refusal only means that the lead has moved, or that the order is in already.
-            self.visit(vec![leader], Request::Order(Box::new(order.clone())))?;
+            self.ask(vec![leader], Request::Order(Box::new(order.clone())))?;
             std::thread::sleep(RETRY_AFTER);
             leader = self.refresh()?;
         }
@@ -198,7 +198,7 @@ impl Operator {
                 return Err(Error::Refused("the council has a leader, and needs no help".into()));
             }
         }
-        let replies = self.visit(self.relays(), Request::Standing)?;
+        let replies = self.ask(self.relays(), Request::Status)?;
         let roster = self.books().ordered_roster();
         let newest = answered(&replies).map(|(_, reply)| progress(reply)).max();
         let fit = |(id, reply): &(StationId, &Reply)| {
@@ -219,11 +219,11 @@ impl Operator {
         let start = start.refound(founder, &self.identity)?;
         let (epoch, round) = (start.books.mandate.epoch(), start.seal.round);
         let request = Request::Refound(Box::new(start.clone()));
-        for (_, reply) in self.visit(vec![founder], request.clone())? {
+        for (_, reply) in self.ask(vec![founder], request.clone())? {
             reply.map_err(|error| Error::Refused(format!("the founder failed: {error}")))?;
         }
         self.keep(start)?;
-        let told = answered(&self.visit(self.relays(), request)?).count();
+        let told = answered(&self.ask(self.relays(), request)?).count();
         let newest_seen = newest.map_or(round, |(_, round)| round);
         Ok(Recovery { epoch, round, founder, newest_seen, told })
     }
@@ -236,7 +236,7 @@ impl Operator {
 
     /// A station's books, if it gives any that the genesis vouches for.
     fn fetch_books(&self, station: StationId) -> Result<Option<Excerpt>> {
-        let reply = self.visit(vec![station], Request::Books)?.pop();
+        let reply = self.ask(vec![station], Request::Books)?.pop();
         let founding = Invitation { excerpt: None, ..self.invitation.clone() }.books();
         let is_genuine = |excerpt: &Excerpt| {
             [&self.books(), &founding]
@@ -276,11 +276,11 @@ impl Operator {
     }
 
     /// Puts one request to many stations at once.
-    fn visit(&self, stations: Vec<StationId>, request: Request) -> Result<Replies> {
-        self.visit_until(stations, request, |_| false)
+    fn ask(&self, stations: Vec<StationId>, request: Request) -> Result<Replies> {
+        self.ask_until(stations, request, |_| false)
     }
 
-    fn visit_until(
+    fn ask_until(
         &self,
         stations: Vec<StationId>,
         request: Request,
@@ -290,22 +290,22 @@ impl Operator {
         let runtime = runtime.map_err(Error::Threads)?;
         let (run, roster) = (self.genesis().digest(), self.books().roster);
         let tls = Tls::new(&self.identity, Arc::default());
-        let errand = Arc::new((tls, roster, request, Semaphore::new(MAX_VISITS)));
-        let mut visits = JoinSet::new();
+        let errand = Arc::new((tls, roster, request, Semaphore::new(MAX_REQUESTS)));
+        let mut requests = JoinSet::new();
         for station in stations {
             let errand = errand.clone();
             let task = async move {
                 let (tls, roster, request, turns) = &*errand;
                 let _turn = turns.acquire().await;
                 let reply =
-                    tokio::time::timeout(VISIT_LIMIT, visit(tls, (run, roster), station, request));
+                    tokio::time::timeout(REQUEST_LIMIT, ask(tls, (run, roster), station, request));
                 (station, reply.await.unwrap_or_else(|late| Err(late.into())))
             };
-            visits.spawn_on(task, runtime.handle());
+            requests.spawn_on(task, runtime.handle());
         }
         let mut replies = Vec::new();
-        while let Some(visit) = runtime.block_on(visits.join_next()) {
-            let (station, reply) = visit.map_err(|error| Error::Refused(error.to_string()))?;
+        while let Some(ask) = runtime.block_on(requests.join_next()) {
+            let (station, reply) = ask.map_err(|error| Error::Refused(error.to_string()))?;
             let is_last = reply.as_ref().is_ok_and(&is_enough);
             replies.push((station, reply));
             if is_last {

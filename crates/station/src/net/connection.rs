@@ -12,17 +12,20 @@ use tokio::sync::{Notify, mpsc};
 use super::Input;
 use super::greeting::{self, Answer, MAX_GREETING_LEN};
 use super::lanes::{Assembler, Lanes};
-use super::tls::Secured;
+use super::tls::TlsConnection;
 
+/// A write that takes longer than this shows that the link is slower than the roster says.
 const SLOW_WRITE: Duration = Duration::from_millis(20);
+/// About one packet.
 const MIN_BATCH_LEN: usize = 1300;
 
 /// What a connection's task tells the node.
-pub enum News {
+pub enum ConnectionEvent {
     /// A dial has got through.
     Connected,
     Message(Box<Message>),
     Malformed(Rejection),
+    /// A bulk message has left the process.
     Sent,
     Closed(io::Error),
 }
@@ -34,10 +37,10 @@ pub struct Queue {
     pub filled: Notify,
 }
 
-/// One life of a link.
+/// One connection. A link that is dialled again gets a new one.
 pub struct Connection {
     pub link: Link,
-    /// Tells this life's news from that of an earlier connection of the same name.
+    /// Tells this connection's events from those of an earlier one on the same link.
     pub serial: u64,
     pub queue: Arc<Queue>,
     pub inputs: mpsc::Sender<Input>,
@@ -48,13 +51,13 @@ pub struct Connection {
 
 impl Connection {
     /// Runs until the connection fails, or its task is aborted.
-    pub async fn run(self, opening: impl Future<Output = io::Result<Secured>>) {
-        let Err(error) = self.carry(opening).await;
-        self.tell(News::Closed(error)).await;
+    pub async fn run(self, handshake: impl Future<Output = io::Result<TlsConnection>>) {
+        let Err(error) = self.carry(handshake).await;
+        self.report(ConnectionEvent::Closed(error)).await;
     }
 
-    async fn carry(&self, opening: impl Future<Output = io::Result<Secured>>) -> Ended {
-        let (mut input, mut output) = tokio::io::split(opening.await?);
+    async fn carry(&self, handshake: impl Future<Output = io::Result<TlsConnection>>) -> Ended {
+        let (mut input, mut output) = tokio::io::split(handshake.await?);
         // Reading goes first, so that a refusal is seen before the broken pipe that follows it.
         tokio::select! {
             biased;
@@ -65,21 +68,21 @@ impl Connection {
 
     async fn receive(&self, input: &mut (impl AsyncRead + Unpin)) -> Ended {
         if let Link::Out(_) = self.link {
-            self.tell(News::Connected).await;
-            let answer: Answer = greeting::hear(input, MAX_GREETING_LEN).await?;
+            self.report(ConnectionEvent::Connected).await;
+            let answer: Answer = greeting::receive(input, MAX_GREETING_LEN).await?;
             answer.map_err(|reason| io::Error::new(io::ErrorKind::PermissionDenied, reason))?;
         }
         let mut assembler = Assembler::new(self.max_message_len);
         loop {
-            let news = match assembler.next(input).await?.map(|bytes| Message::decode(&bytes)) {
-                Ok(Ok(message)) => News::Message(Box::new(message)),
-                Ok(Err(rejection)) => News::Malformed(rejection),
+            let event = match assembler.next(input).await?.map(|bytes| Message::decode(&bytes)) {
+                Ok(Ok(message)) => ConnectionEvent::Message(Box::new(message)),
+                Ok(Err(rejection)) => ConnectionEvent::Malformed(rejection),
                 Err(rejection) => {
-                    self.tell(News::Malformed(rejection)).await;
+                    self.report(ConnectionEvent::Malformed(rejection)).await;
                     return Err(io::Error::other(rejection));
                 }
             };
-            self.tell(news).await;
+            self.report(event).await;
         }
     }
 
@@ -101,15 +104,19 @@ impl Connection {
                 self.queue.filled.notified().await;
             }
             for _ in 0..marks {
-                self.tell(News::Sent).await;
+                self.report(ConnectionEvent::Sent).await;
             }
         }
     }
 
     /// Waits while the node is behind, which in turn slows the far end.
-    async fn tell(&self, news: News) {
-        self.inputs.send(Input::News { link: self.link, serial: self.serial, news }).await.ok();
+    async fn report(&self, event: ConnectionEvent) {
+        self.inputs
+            .send(Input::Connection { link: self.link, serial: self.serial, event })
+            .await
+            .ok();
     }
 }
 
+/// A connection ends only by failing.
 type Ended = io::Result<std::convert::Infallible>;

@@ -1,4 +1,4 @@
-//! The first words on a secured connection: which run this is, and whether the caller is welcome.
+//! The first exchange after the TLS handshake: which run this is, and whether the caller may join.
 
 use std::io;
 
@@ -9,7 +9,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 /// It changes whenever two builds could no longer understand each other.
 const VERSION: u32 = 1;
-/// A stranger can make a station hold no more than this.
+/// The most that a caller can make a station buffer before it has been admitted.
 pub const MAX_GREETING_LEN: usize = 1 << 10;
 
 /// From the end that dialled. Its messages may follow at once, which saves a round trip.
@@ -57,14 +57,14 @@ impl Hello {
 }
 
 /// Sends a value, after its length.
-pub async fn say(out: &mut (impl AsyncWrite + Unpin), value: &impl Serialize) -> io::Result<()> {
+pub async fn send(out: &mut (impl AsyncWrite + Unpin), value: &impl Serialize) -> io::Result<()> {
     let body = postcard::to_stdvec(value).map_err(io::Error::other)?;
     out.write_all(&[&(body.len() as u32).to_le_bytes()[..], &body].concat()).await?;
     out.flush().await
 }
 
-/// Reverses [`say`], for a value of at most `max_len` bytes.
-pub async fn hear<T: DeserializeOwned>(
+/// Reverses [`send`], for a value of at most `max_len` bytes.
+pub async fn receive<T: DeserializeOwned>(
     input: &mut (impl AsyncRead + Unpin),
     max_len: usize,
 ) -> io::Result<T> {

@@ -1,10 +1,10 @@
 //! A station's connections. See `docs/transport.md`.
 
 mod connection;
-mod desk;
-mod door;
+mod endpoint;
 mod greeting;
 mod lanes;
+mod operator;
 #[cfg(test)]
 mod tests;
 mod tls;
@@ -17,22 +17,23 @@ use std::sync::Arc;
 use relaywood_proto::{Chain, Lane, Link, Message, Micros, Node, Roster, StationId};
 use tokio::task::AbortHandle;
 
-use self::connection::{Connection, News, Queue};
-pub(crate) use self::desk::{Reply, Request, visit};
-pub(crate) use self::door::Door;
+use self::connection::{Connection, ConnectionEvent, Queue};
+pub(crate) use self::endpoint::Endpoint;
 #[cfg(fuzzing)]
 pub(crate) use self::lanes::Assembler;
 pub use self::lanes::Outgoing;
-use self::tls::Secured;
+pub(crate) use self::operator::{Reply, Request, ask};
 pub(crate) use self::tls::Tls;
+use self::tls::TlsConnection;
 pub(crate) use self::transport::Traffic;
 pub use self::transport::{Listener, Pending, Stream, Tcp, Transport};
 use crate::error::remedy;
 
-/// Only a peer that asks and never reads lets a queue grow this long. It is hung up on.
+/// The most messages queued on one connection. Only a peer that asks and never reads gets this far,
+/// and it is then hung up on.
 const MAX_WAITING: usize = 1 << 14;
 
-/// A hand on everything that a station sends, for playing a faulty or hostile one.
+/// Intercepts every message that a station sends, so that a test can play a faulty or hostile one.
 pub trait Tap: Send {
     /// Puts in `out` whatever should be sent in place of `message`.
     fn send(&mut self, chain: &Chain, link: Link, message: Message, out: &mut Vec<Outgoing>);
@@ -41,22 +42,19 @@ pub trait Tap: Send {
 /// What the network's tasks tell the driver.
 pub(crate) enum Input {
     /// A station has dialled us, and been admitted.
-    Caller(StationId, Box<Secured>),
-    News {
-        link: Link,
-        serial: u64,
-        news: News,
-    },
+    Caller(StationId, Box<TlsConnection>),
+    /// Something has happened on the connection with this serial number.
+    Connection { link: Link, serial: u64, event: ConnectionEvent },
 }
 
-/// The driver's hold on a connection. To drop it is to hang up.
-struct Line {
+/// The driver's handle on a connection's task. Dropping it closes the connection.
+struct Handle {
     serial: u64,
     queue: Arc<Queue>,
     task: AbortHandle,
 }
 
-impl Drop for Line {
+impl Drop for Handle {
     fn drop(&mut self) {
         self.task.abort();
     }
@@ -64,26 +62,33 @@ impl Drop for Line {
 
 /// Every connection of a station.
 pub(crate) struct Network {
-    door: Arc<Door>,
+    endpoint: Arc<Endpoint>,
     me: StationId,
     tap: Option<Box<dyn Tap>>,
-    lines: HashMap<Link, Line>,
+    handles: HashMap<Link, Handle>,
     next_serial: u64,
-    /// The roster against which the lines were last checked.
+    /// The roster against which the connections were last checked.
     roster: Arc<Roster>,
 }
 
 impl Network {
-    pub fn new(door: Arc<Door>, me: StationId, tap: Option<Box<dyn Tap>>) -> Network {
-        Network { door, me, tap, lines: HashMap::new(), next_serial: 0, roster: Arc::default() }
+    pub fn new(endpoint: Arc<Endpoint>, me: StationId, tap: Option<Box<dyn Tap>>) -> Network {
+        Network {
+            endpoint,
+            me,
+            tap,
+            handles: HashMap::new(),
+            next_serial: 0,
+            roster: Arc::default(),
+        }
     }
 
     pub fn dial(&mut self, chain: &Chain, peer: StationId) {
         let place = chain.roster().get(peer).and_then(|s| Some((s.address.clone()?, s.key)));
-        let door = self.door.clone();
+        let endpoint = self.endpoint.clone();
         self.open(chain, Link::Out(peer), async move {
             let (address, key) = place.ok_or_else(|| io::Error::other("it has no address"))?;
-            door.dial(peer, &address, key).await
+            endpoint.dial(peer, &address, key).await
         });
     }
 
@@ -91,7 +96,7 @@ impl Network {
         &mut self,
         chain: &Chain,
         link: Link,
-        opening: impl Future<Output = io::Result<Secured>> + Send + 'static,
+        handshake: impl Future<Output = io::Result<TlsConnection>> + Send + 'static,
     ) {
         let roster = chain.roster();
         let speed_mbit = |id| roster.get(id).map_or(f32::INFINITY, |station| station.link_mbit);
@@ -102,7 +107,7 @@ impl Network {
             link,
             serial,
             queue: queue.clone(),
-            inputs: self.door.inputs.clone(),
+            inputs: self.endpoint.inputs.clone(),
             max_message_len: match roster.is_trusted(link.peer()) {
                 true => Message::max_len(chain.layout(), roster.0.len()),
                 false => Message::max_leaf_len(chain.layout()),
@@ -110,18 +115,18 @@ impl Network {
             // About 4 ms of the slower link, and no more than one TLS record.
             batch_len: ((4.0 * bytes_per_ms) as usize).clamp(4_000, 16_000),
         };
-        let task = tokio::spawn(connection.run(opening)).abort_handle();
-        self.lines.insert(link, Line { serial, queue, task });
+        let task = tokio::spawn(connection.run(handshake)).abort_handle();
+        self.handles.insert(link, Handle { serial, queue, task });
     }
 
     pub fn hang_up(&mut self, link: Link) {
-        self.lines.remove(&link);
+        self.handles.remove(&link);
     }
 
     /// Queues a message. It leaves only once the driver has yielded.
     pub fn send(&mut self, node: &mut Node, now: Micros, link: Link, message: Message) {
-        let Some(line) = self.lines.get(&link) else { return };
-        let (lane, mut lanes) = (message.lane(), line.queue.lanes.lock());
+        let Some(handle) = self.handles.get(&link) else { return };
+        let (lane, mut lanes) = (message.lane(), handle.queue.lanes.lock());
         if let Some(tap) = &mut self.tap {
             let mut tapped = Vec::new();
             tap.send(node.chain(), link, message, &mut tapped);
@@ -132,7 +137,7 @@ impl Network {
         if lane == Lane::Bulk {
             lanes.mark();
         }
-        line.queue.filled.notify_one();
+        handle.queue.filled.notify_one();
         if lanes.waiting() > MAX_WAITING {
             drop(lanes);
             self.hang_up(link);
@@ -142,8 +147,8 @@ impl Network {
 
     /// Passes an input on to the node, unless it comes from a connection that has been dropped.
     pub fn handle(&mut self, node: &mut Node, now: Micros, input: Input) {
-        let (link, serial, news) = match input {
-            Input::News { link, serial, news } => (link, serial, news),
+        let (link, serial, event) = match input {
+            Input::Connection { link, serial, event } => (link, serial, event),
             Input::Caller(peer, stream) => {
                 if node.chain().roster().get(peer).is_some() {
                     self.open(node.chain(), Link::In(peer), async { Ok(*stream) });
@@ -152,15 +157,15 @@ impl Network {
                 return;
             }
         };
-        if self.lines.get(&link).is_none_or(|line| line.serial != serial) {
+        if self.handles.get(&link).is_none_or(|handle| handle.serial != serial) {
             return;
         }
-        match news {
-            News::Connected => node.handle_connected(now, link),
-            News::Message(message) => node.handle_message(now, link, *message),
-            News::Malformed(rejection) => node.handle_malformed(now, link, rejection),
-            News::Sent => node.handle_sent(now, link),
-            News::Closed(error) => {
+        match event {
+            ConnectionEvent::Connected => node.handle_connected(now, link),
+            ConnectionEvent::Message(message) => node.handle_message(now, link, *message),
+            ConnectionEvent::Malformed(rejection) => node.handle_malformed(now, link, rejection),
+            ConnectionEvent::Sent => node.handle_sent(now, link),
+            ConnectionEvent::Closed(error) => {
                 self.note_failure(node.chain().roster(), link, &error);
                 self.hang_up(link);
                 node.handle_disconnected(now, link);
@@ -174,7 +179,7 @@ impl Network {
             return;
         }
         self.roster = node.chain().books().roster.clone();
-        for (link, _) in self.lines.extract_if(|link, _| self.roster.get(link.peer()).is_none()) {
+        for (link, _) in self.handles.extract_if(|link, _| self.roster.get(link.peer()).is_none()) {
             node.handle_disconnected(now, link);
         }
     }
@@ -184,7 +189,7 @@ impl Network {
         let Link::Out(peer) = link else { return };
         let Some(station) = roster.get(peer) else { return };
         let (name, address) = (&station.name, station.address.as_deref().unwrap_or("no address"));
-        let mut counts = self.door.shared.counts.lock();
+        let mut counts = self.endpoint.shared.counts.lock();
         if error.kind() == io::ErrorKind::PermissionDenied {
             counts.turned_away = Some(format!("{name} ({address}) cannot be joined: {error}"));
         } else {

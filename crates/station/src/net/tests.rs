@@ -1,4 +1,4 @@
-//! Callers that hold the wrong key, against a real station's door.
+//! Callers that hold the wrong key, against a real station.
 
 use std::sync::Arc;
 
@@ -42,8 +42,8 @@ async fn call(genesis: &Genesis, who: u8, run: Digest) -> Answer {
     let stream = Tcp.dial(StationId(0), address).await.unwrap();
     let tls = Tls::new(&identity(who), Arc::default());
     let mut stream = tls.connect(stream, &identity(HOST).public_key()).await.unwrap();
-    greeting::say(&mut stream, &Hello::new(run)).await.unwrap();
-    greeting::hear(&mut stream, MAX_GREETING_LEN).await.unwrap()
+    greeting::send(&mut stream, &Hello::new(run)).await.unwrap();
+    greeting::receive(&mut stream, MAX_GREETING_LEN).await.unwrap()
 }
 
 #[tokio::test]
@@ -76,17 +76,4 @@ fn a_station_at_another_s_address_is_not_taken_for_it() {
         leaf.status().unwrap().join_failure
     });
     assert!(failures.any(|reason| reason.contains("does not hold the key on the roster")));
-}
-
-#[test]
-fn a_key_is_for_its_owner_alone() {
-    use std::os::unix::fs::PermissionsExt;
-
-    let folder = tempfile::tempdir().unwrap();
-    let path = folder.path().join("key");
-    identity(HOST).save(&path).unwrap();
-    assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o600);
-    assert!(Identity::load(&path).is_ok());
-    std::fs::set_permissions(&path, PermissionsExt::from_mode(0o640)).unwrap();
-    assert!(Identity::load(&path).is_err());
 }

@@ -31,7 +31,7 @@ const SPKI_PREFIX: [u8; 12] = [0x30, 0x2a, 0x30, 5, 6, 3, 0x2b, 0x65, 0x70, 3, 0
 const READ_BUFFER_LEN: usize = 32 << 10;
 
 /// An encrypted connection.
-pub type Secured = TlsStream<BufReader<Counted>>;
+pub type TlsConnection = TlsStream<BufReader<Counted>>;
 
 /// A station's side of every handshake.
 pub struct Tls {
@@ -71,7 +71,11 @@ impl Tls {
     }
 
     /// Secures a connection that we dialled, if the far end holds `key`.
-    pub async fn connect(&self, stream: Box<dyn Stream>, key: &PublicKey) -> io::Result<Secured> {
+    pub async fn connect(
+        &self,
+        stream: Box<dyn Stream>,
+        key: &PublicKey,
+    ) -> io::Result<TlsConnection> {
         // Stations are known by key. An address as the name keeps it out of the handshake.
         let name = ServerName::from(Ipv4Addr::UNSPECIFIED);
         match with_peer_key(self.connector.connect(name, self.wrap(stream)).await?.into())? {
@@ -84,7 +88,7 @@ impl Tls {
     }
 
     /// Secures a connection that we took, and gives the key that the far end holds.
-    pub async fn accept(&self, stream: Box<dyn Stream>) -> io::Result<(Secured, PublicKey)> {
+    pub async fn accept(&self, stream: Box<dyn Stream>) -> io::Result<(TlsConnection, PublicKey)> {
         with_peer_key(self.acceptor.accept(self.wrap(stream)).await?.into())
     }
 
@@ -93,7 +97,7 @@ impl Tls {
     }
 }
 
-fn with_peer_key(stream: Secured) -> io::Result<(Secured, PublicKey)> {
+fn with_peer_key(stream: TlsConnection) -> io::Result<(TlsConnection, PublicKey)> {
     let shown = stream.get_ref().1.peer_certificates().and_then(|shown| shown.first());
     let key = shown.and_then(|shown| shown.strip_prefix(&SPKI_PREFIX)?.try_into().ok());
     let key = key.ok_or_else(|| io::Error::other("the far end showed no Ed25519 key"))?;

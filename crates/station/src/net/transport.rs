@@ -19,7 +19,7 @@ pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
 
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
 
-/// A transport's answer, to come.
+/// The future of a transport's result.
 pub type Pending<'a, T> = Pin<Box<dyn Future<Output = io::Result<T>> + Send + 'a>>;
 
 /// A way to reach other stations. It is called on the station's runtime, and trusted with nothing.
@@ -50,17 +50,17 @@ impl Transport for Tcp {
     }
 
     fn dial<'a>(&'a self, _: StationId, address: &'a str) -> Pending<'a, Box<dyn Stream>> {
-        Box::pin(async move { tuned(TcpStream::connect(address).await?) })
+        Box::pin(async move { with_short_queues(TcpStream::connect(address).await?) })
     }
 }
 
 impl Listener for TcpListener {
     fn accept(&mut self) -> Pending<'_, Box<dyn Stream>> {
-        Box::pin(async { tuned(TcpListener::accept(self).await?.0) })
+        Box::pin(async { with_short_queues(TcpListener::accept(self).await?.0) })
     }
 }
 
-fn tuned(stream: TcpStream) -> io::Result<Box<dyn Stream>> {
+fn with_short_queues(stream: TcpStream) -> io::Result<Box<dyn Stream>> {
     stream.set_nodelay(true)?;
     // What waits in the kernel can be neither overtaken nor merged, so little is let in.
     #[cfg(target_os = "linux")]

@@ -12,20 +12,21 @@ use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::greeting::{self, Answer, Caller, Hello, MAX_GREETING_LEN};
-use super::tls::{Secured, Tls};
+use super::tls::{Tls, TlsConnection};
 use super::transport::{Listener, Stream, Transport};
-use super::{Input, desk};
+use super::{Input, operator};
 use crate::error::remedy;
 use crate::station::Shared;
 
 /// Long enough for any honest handshake. The node gives up sooner when it has a better choice.
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(20);
 const MAX_HANDSHAKES: usize = 256;
-/// When callers queue, a handshake older than this makes way. Idle ones cannot hold the door shut.
-const CROWDED_LIMIT: Duration = Duration::from_secs(2);
+/// With every place taken, a handshake older than this is dropped, so that callers who never finish
+/// theirs cannot keep the others out.
+const CROWDED_HANDSHAKE_LIMIT: Duration = Duration::from_secs(2);
 
 /// What it takes to open a connection.
-pub struct Door {
+pub struct Endpoint {
     pub tls: Tls,
     pub transport: Arc<dyn Transport>,
     pub run: Digest,
@@ -33,21 +34,21 @@ pub struct Door {
     pub inputs: mpsc::Sender<Input>,
 }
 
-impl Door {
+impl Endpoint {
     /// Connects to the holder of `key`. Its answer to our hello is the first thing to read.
     pub async fn dial(
         &self,
         peer: StationId,
         address: &str,
         key: PublicKey,
-    ) -> io::Result<Secured> {
-        let opening = async {
+    ) -> io::Result<TlsConnection> {
+        let handshake = async {
             let stream = self.transport.dial(peer, address).await?;
             let mut stream = self.tls.connect(stream, &key).await?;
-            greeting::say(&mut stream, &Hello::new(self.run)).await?;
+            greeting::send(&mut stream, &Hello::new(self.run)).await?;
             Ok(stream)
         };
-        timeout(HANDSHAKE_LIMIT, opening).await?
+        timeout(HANDSHAKE_LIMIT, handshake).await?
     }
 
     /// Takes connections for as long as the station runs.
@@ -67,7 +68,7 @@ impl Door {
             handshakes.retain(|(_, task)| !task.is_finished());
             if handshakes.len() >= MAX_HANDSHAKES
                 && let Some((began, mut oldest)) = handshakes.pop_front()
-                && timeout_at(began + CROWDED_LIMIT, &mut oldest).await.is_err()
+                && timeout_at(began + CROWDED_HANDSHAKE_LIMIT, &mut oldest).await.is_err()
             {
                 oldest.abort();
             }
@@ -76,19 +77,19 @@ impl Door {
 
     async fn admit(self: Arc<Self>, stream: Box<dyn Stream>) -> io::Result<()> {
         let (mut stream, key) = self.tls.accept(stream).await?;
-        let hello: Hello = greeting::hear(&mut stream, MAX_GREETING_LEN).await?;
+        let hello: Hello = greeting::receive(&mut stream, MAX_GREETING_LEN).await?;
         let admitted = hello.admit(&key, self.run, self.shared.node.lock().chain().books());
         let answer: Answer = admitted.clone().map(drop);
-        greeting::say(&mut stream, &answer).await?;
+        greeting::send(&mut stream, &answer).await?;
         match admitted {
             Ok(Caller::Station(peer)) => {
                 self.inputs.send(Input::Caller(peer, Box::new(stream))).await.ok();
                 return Ok(());
             }
-            Ok(Caller::Operator) => desk::serve(&mut stream, &self.shared).await?,
+            Ok(Caller::Operator) => operator::serve(&mut stream, &self.shared).await?,
             Err(_) => {}
         }
-        // To close with bytes unread would reset the connection, and could destroy our last words.
+        // To close with bytes unread would reset the connection, and the caller might lose our answer.
         stream.shutdown().await?;
         tokio::io::copy(&mut stream, &mut tokio::io::sink()).await.map(drop)
     }

@@ -1,4 +1,4 @@
-//! The operator's visits: one request and one reply on each connection.
+//! The operator's requests to a station. Each connection carries one request and one reply.
 
 use std::io;
 
@@ -6,22 +6,27 @@ use relaywood_proto::{Digest, Excerpt, Micros, Node, Order, Roster, StationId, S
 use serde::{Deserialize, Serialize};
 
 use super::greeting::{self, Answer, Hello, MAX_GREETING_LEN};
-use super::tls::{Secured, Tls};
+use super::tls::{Tls, TlsConnection};
 use super::transport::{Tcp, Transport};
 use crate::station::Shared;
 
 /// Room for the books of a very large run.
 const MAX_LEN: usize = 16 << 20;
 
+/// What the operator can ask.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Request {
-    Standing,
+    /// Only reply.
+    Status,
+    /// Send the newest seal and the books.
     Books,
+    /// Have this order sealed. Only the leader can.
     Order(Box<Order>),
+    /// Go on from these books, under a new council.
     Refound(Box<Excerpt>),
 }
 
-/// Every reply says where the station stands, after it has dealt with the request.
+/// Every reply has the station's status, taken after it has dealt with the request.
 #[derive(Serialize, Deserialize)]
 pub struct Reply {
     pub status: Status,
@@ -30,18 +35,18 @@ pub struct Reply {
 }
 
 /// The station's side, once the caller has proved to be the operator.
-pub async fn serve(stream: &mut Secured, shared: &Shared) -> io::Result<()> {
-    let request = greeting::hear(stream, MAX_LEN).await?;
+pub async fn serve(stream: &mut TlsConnection, shared: &Shared) -> io::Result<()> {
+    let request = greeting::receive(stream, MAX_LEN).await?;
     let reply = {
         let mut node = shared.node.lock();
         answer(&mut node, shared.now(), request)
     };
-    greeting::say(stream, &reply).await
+    greeting::send(stream, &reply).await
 }
 
 fn answer(node: &mut Node, now: Micros, request: Request) -> Result<Reply, String> {
     let books = match request {
-        Request::Standing => Ok(None),
+        Request::Status => Ok(None),
         Request::Books => Ok(node.chain().excerpt()),
         Request::Order(order) => node.handle_order(now, *order).map(|()| None),
         Request::Refound(start) => node.handle_refounding(now, *start).map(|()| None),
@@ -51,7 +56,7 @@ fn answer(node: &mut Node, now: Micros, request: Request) -> Result<Reply, Strin
 }
 
 /// The operator's side.
-pub async fn visit(
+pub async fn ask(
     tls: &Tls,
     (run, roster): (Digest, &Roster),
     station: StationId,
@@ -60,8 +65,10 @@ pub async fn visit(
     let entry = &roster.0[station.index()];
     let address = entry.address.as_ref().ok_or_else(|| io::Error::other("it only dials out"))?;
     let mut stream = tls.connect(Tcp.dial(station, address).await?, &entry.key).await?;
-    greeting::say(&mut stream, &Hello::new(run)).await?;
-    greeting::hear::<Answer>(&mut stream, MAX_GREETING_LEN).await?.map_err(io::Error::other)?;
-    greeting::say(&mut stream, request).await?;
-    greeting::hear::<Result<Reply, String>>(&mut stream, MAX_LEN).await?.map_err(io::Error::other)
+    greeting::send(&mut stream, &Hello::new(run)).await?;
+    greeting::receive::<Answer>(&mut stream, MAX_GREETING_LEN).await?.map_err(io::Error::other)?;
+    greeting::send(&mut stream, request).await?;
+    greeting::receive::<Result<Reply, String>>(&mut stream, MAX_LEN)
+        .await?
+        .map_err(io::Error::other)
 }

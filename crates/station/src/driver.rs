@@ -12,7 +12,7 @@ use crate::disk::{Disk, Report, State};
 use crate::monitor::Logger;
 use crate::net::{Endpoint, Input, Network, Tls};
 use crate::record::Recorder;
-use crate::station::Shared;
+use crate::shared::Shared;
 use crate::{Config, Error, Observer, Receipt, Result};
 
 /// Connections stop reading when this many inputs wait for the node.
@@ -99,7 +99,7 @@ impl Driver {
                 received = self.reports.recv() => report = Some(received.ok_or(Error::Stopped)?),
                 _ = self.inputs.recv_many(&mut batch, MAX_INPUTS) => {}
                 () = &mut timer => {}
-                () = shared.stirred.notified() => {}
+                () = shared.wake.notified() => {}
             }
             let due = self.turn(report, &mut batch);
             let due = Instant::from_std(shared.started + Duration::from_micros(due as u64));
@@ -123,7 +123,7 @@ impl Driver {
             self.network.handle(&mut node, now, input);
         }
         if now >= self.next_sample
-            && let Some(sample) = { shared.counts.lock().sample.take() }
+            && let Some(sample) = { shared.activity.lock().sample.take() }
         {
             self.next_sample = now + SAMPLE_EVERY;
             node.handle_sample(now, sample);
@@ -213,7 +213,7 @@ impl Driver {
             }
             _ => return,
         }
-        self.shared.counts.lock().trouble = self.troubles.values().next().cloned();
+        self.shared.activity.lock().trouble = self.troubles.values().next().cloned();
     }
 
     /// Checkpoints, and waits for the disk unless it is failing. The node's clock is held still, so
@@ -236,16 +236,18 @@ impl Driver {
 
 /// Counts an event, and sends its receipt if it has one.
 fn publish(shared: &Shared, event: &Event) {
-    let mut counts = shared.counts.lock();
+    let mut activity = shared.activity.lock();
     let receipt = match *event {
         Event::Accepted(ref update) => {
-            counts.accepted += 1;
+            activity.accepted += 1;
             Receipt::Accepted(update.id)
         }
         Event::Settled { id, outcome } => Receipt::Settled { id, outcome },
-        Event::Rejected { .. } => return counts.rejected += 1,
-        Event::Applied { .. } => return (counts.turned_away, counts.unreachable) = (None, None),
+        Event::Rejected { .. } => return activity.rejected += 1,
+        Event::Applied { .. } => {
+            return (activity.turned_away, activity.unreachable) = (None, None);
+        }
         _ => return,
     };
-    counts.subscribers.retain(|subscriber| subscriber.try_send(receipt).is_ok());
+    activity.subscribers.retain(|subscriber| subscriber.try_send(receipt).is_ok());
 }

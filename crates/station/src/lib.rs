@@ -4,6 +4,7 @@
 //! for the network. Three more threads write to the disk, so that no fsync holds up a message.
 //! What the station does goes into its [`record`], and its [`monitor`] shows how the run is going.
 
+mod config;
 pub mod deploy;
 mod disk;
 mod driver;
@@ -15,12 +16,14 @@ mod identity;
 pub mod monitor;
 mod net;
 pub mod record;
+mod shared;
 mod station;
 mod trainer;
 
+pub use config::{Config, Observer};
 pub use disk::prepare_state;
 pub use error::{Error, Result};
 pub use identity::Identity;
 pub use net::{Listener, Outgoing, Pending, Stream, Tap, Tcp, Transport};
-pub use station::{Config, Observer, Receipt, Station, Status};
+pub use station::{Receipt, Station, Status};
 pub use trainer::{Reading, Trainer};

@@ -1,87 +1,20 @@
 //! Starting a station, asking it questions, and stopping it.
 
-use std::path::PathBuf;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
-use std::time::Instant;
 
 use parking_lot::Mutex;
-use relaywood_optim::Sample;
-use relaywood_proto::{
-    Event, Excerpt, File, Genesis, Micros, Node, NodeConfig, Round, StationId, UpdateId, Verdict,
-};
+use relaywood_proto::{Excerpt, File, Node, NodeConfig, Round, StationId, UpdateId, Verdict};
 use serde::{Deserialize, Serialize};
-use tokio::sync::Notify;
 
 use crate::disk::State;
 use crate::driver::Driver;
-use crate::monitor::{Monitor, Monitoring};
-use crate::net::Traffic;
-use crate::trainer::Work;
-use crate::{Error, Identity, Result, Tap, Tcp, Trainer, Transport};
+use crate::monitor::Monitor;
+use crate::shared::{Shared, StopGuard};
+use crate::{Config, Error, Result, Trainer};
 
 /// A reader of receipts may fall this far behind.
 const MAX_RECEIPTS: usize = 1 << 16;
-
-/// Sees every event once it is in the record. It runs on the station's thread, so it must be quick.
-pub type Observer = Box<dyn FnMut(&Event) + Send>;
-
-/// What a station needs in order to start.
-pub struct Config {
-    /// The run.
-    pub genesis: Arc<Genesis>,
-    /// The station's key. Its place in the roster is the station's id.
-    pub identity: Identity,
-    /// The folder for the outbox, the council's log and checkpoints.
-    pub state: PathBuf,
-    /// The folder for the [record](crate::record).
-    pub record: PathBuf,
-    /// The run's first weights. Without them, the model is fetched from a neighbour.
-    pub weights: Option<Vec<f32>>,
-    /// Books to start from if the disk has none. A station that is not in the genesis needs them.
-    pub excerpt: Option<Excerpt>,
-    /// Where to listen, if not at the address that the roster gives.
-    pub listen: Option<String>,
-    /// Whether to serve the live page, the metrics and the health check.
-    pub monitor: Monitoring,
-    /// What carries the bytes.
-    pub transport: Arc<dyn Transport>,
-    /// A hand on everything that is sent.
-    pub tap: Option<Box<dyn Tap>>,
-    /// Whether the record keeps the values of accepted updates.
-    pub record_vectors: bool,
-    /// Whether the record keeps every parcel that was heard.
-    pub record_heard: bool,
-    /// A watcher of events.
-    pub observer: Option<Observer>,
-}
-
-impl Config {
-    /// An ordinary station, on TCP.
-    pub fn new(
-        genesis: Arc<Genesis>,
-        identity: Identity,
-        state: PathBuf,
-        record: PathBuf,
-    ) -> Config {
-        Config {
-            genesis,
-            identity,
-            state,
-            record,
-            weights: None,
-            excerpt: None,
-            listen: None,
-            monitor: Monitoring::Off,
-            transport: Arc::new(Tcp),
-            tap: None,
-            record_vectors: false,
-            record_heard: false,
-            observer: None,
-        }
-    }
-}
 
 /// News of one of this station's own updates.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -116,63 +49,6 @@ pub struct Status {
     pub trouble: Option<String>,
     /// While the station has no parent and does not lead: why its last try to join failed.
     pub join_failure: Option<String>,
-}
-
-/// What the station's threads leave for each other.
-#[derive(Default)]
-pub(crate) struct Counts {
-    pub steps: u64,
-    pub accepted: u64,
-    pub rejected: u64,
-    /// The trainer's latest measurements, until the node has them.
-    pub sample: Option<Sample>,
-    pub trouble: Option<String>,
-    pub turned_away: Option<String>,
-    pub unreachable: Option<String>,
-    pub subscribers: Vec<mpsc::SyncSender<Receipt>>,
-}
-
-/// What the driver shares with the handles. Whoever needs the node and another lock takes the node
-/// first.
-pub(crate) struct Shared {
-    /// Under a lock, not behind a channel, so that a trainer's step wakes no other thread.
-    pub node: Mutex<Node>,
-    pub work: Vec<Mutex<Work>>,
-    pub counts: Mutex<Counts>,
-    pub traffic: Arc<Traffic>,
-    pub started: Instant,
-    pub stop: Notify,
-    /// The node has had an input from another thread.
-    pub stirred: Notify,
-    stopped: AtomicBool,
-}
-
-impl Shared {
-    /// The node's clock. Read it while holding the node, so that the node never sees it go back.
-    pub fn now(&self) -> Micros {
-        self.started.elapsed().as_micros() as Micros
-    }
-
-    pub fn check_running(&self) -> Result<()> {
-        if self.stopped.load(Ordering::Acquire) { Err(Error::Stopped) } else { Ok(()) }
-    }
-
-    pub fn status(&self) -> Result<Status> {
-        self.check_running()?;
-        let node = self.node.lock().status();
-        let (counts, traffic) = (self.counts.lock(), &self.traffic);
-        let failure = counts.turned_away.as_ref().or(counts.unreachable.as_ref());
-        Ok(Status {
-            sent_bytes: traffic.sent_bytes.load(Ordering::Relaxed),
-            received_bytes: traffic.received_bytes.load(Ordering::Relaxed),
-            steps: counts.steps,
-            accepted: counts.accepted,
-            rejected: counts.rejected,
-            trouble: counts.trouble.clone(),
-            join_failure: failure.filter(|_| !node.rooted && !node.leading).cloned(),
-            node,
-        })
-    }
 }
 
 /// A running station. Dropping it stops it.
@@ -228,10 +104,10 @@ impl Station {
     /// In a synchronous run, says that the step for which [`Node::wants_step`] asked is submitted.
     pub fn finish_step(&self) {
         let (mut node, now) = (self.shared.node.lock(), self.shared.now());
-        let sample = self.shared.counts.lock().sample.take();
+        let sample = self.shared.activity.lock().sample.take();
         sample.into_iter().for_each(|sample| node.handle_sample(now, sample));
         node.handle_step(now);
-        self.shared.stirred.notify_one();
+        self.shared.wake.notify_one();
     }
 
     /// How the station is doing.
@@ -263,7 +139,7 @@ impl Station {
     /// off, rather than left with a gap. The record has them all.
     pub fn receipts(&self) -> mpsc::Receiver<Receipt> {
         let (sender, receiver) = mpsc::sync_channel(MAX_RECEIPTS);
-        self.shared.counts.lock().subscribers.push(sender);
+        self.shared.activity.lock().subscribers.push(sender);
         receiver
     }
 
@@ -281,16 +157,6 @@ impl Drop for Station {
         if let Err(error) = self.stop() {
             tracing::error!("the station did not stop cleanly: {error}");
         }
-    }
-}
-
-/// Tells the handles when the station's thread ends, however it ends.
-struct Ending(Arc<Shared>);
-
-impl Drop for Ending {
-    fn drop(&mut self) {
-        self.0.stopped.store(true, Ordering::Release);
-        self.0.counts.lock().subscribers.clear();
     }
 }
 
@@ -323,18 +189,8 @@ fn run_station(
     mut state: State,
     ready: mpsc::SyncSender<(Arc<Shared>, Option<Monitor>)>,
 ) -> Result<()> {
-    let layout = config.genesis.settings.layout.clone();
-    let shared = Arc::new(Shared {
-        node: Mutex::new(restore_node(&mut config, me, &mut state)?),
-        work: layout.fragment_ids().map(|f| Mutex::new(Work::new(&layout, f))).collect(),
-        counts: Mutex::default(),
-        traffic: Arc::default(),
-        started: Instant::now(),
-        stop: Notify::new(),
-        stirred: Notify::new(),
-        stopped: AtomicBool::new(false),
-    });
-    let _ending = Ending(shared.clone());
+    let shared = Arc::new(Shared::new(restore_node(&mut config, me, &mut state)?));
+    let _guard = StopGuard(shared.clone());
     let monitor = Monitor::start(&mut config, me, &shared)?;
 
     let mut builder = tokio::runtime::Builder::new_current_thread();

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use relaywood_optim::{Learner, Sample};
 use relaywood_proto::{Cut, FragmentId, Layout, Node, Round, View};
 
-use crate::station::Shared;
+use crate::shared::Shared;
 use crate::{Error, Result};
 
 /// How much of a new measurement enters a running average.
@@ -186,9 +186,9 @@ impl Trainer {
             smooth(&mut self.sample.loss, loss);
         }
         self.sample.norm = norm;
-        let mut counts = self.shared.counts.lock();
-        counts.steps += 1;
-        counts.sample = Some(self.sample);
+        let mut activity = self.shared.activity.lock();
+        activity.steps += 1;
+        activity.sample = Some(self.sample);
     }
 
     /// Checks that `given` values are as many as the model has.

@@ -6,7 +6,7 @@ use relaywood_proto::{Event, Micros, SECOND, Verdict};
 use tracing::{debug, info, warn};
 pub use tracing_subscriber::filter::LevelFilter;
 
-use crate::station::Shared;
+use crate::shared::Shared;
 
 /// Writes the process's log lines to standard error, unless they already go somewhere.
 pub fn log_to_stderr(level: LevelFilter, as_json: bool) {

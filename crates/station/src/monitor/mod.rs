@@ -28,7 +28,7 @@ pub use self::log::{LevelFilter, log_to_stderr};
 use self::metrics::Meters;
 pub use self::overview::{Overview, Refusals, Repairs, Row, Spread, Summary, Verdicts};
 use self::refusals::RecentRefusals;
-use crate::station::Shared;
+use crate::shared::Shared;
 use crate::{Config, Error, Result};
 
 /// Where a station's monitor listens unless it is told otherwise, or the port is taken.

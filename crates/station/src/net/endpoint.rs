@@ -16,7 +16,7 @@ use super::tls::{Tls, TlsConnection};
 use super::transport::{Listener, Stream, Transport};
 use super::{Input, operator};
 use crate::error::remedy;
-use crate::station::Shared;
+use crate::shared::Shared;
 
 /// Long enough for any honest handshake. The node gives up sooner when it has a better choice.
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(20);

@@ -189,12 +189,13 @@ impl Network {
         let Link::Out(peer) = link else { return };
         let Some(station) = roster.get(peer) else { return };
         let (name, address) = (&station.name, station.address.as_deref().unwrap_or("no address"));
-        let mut counts = self.endpoint.shared.counts.lock();
+        let mut activity = self.endpoint.shared.activity.lock();
         if error.kind() == io::ErrorKind::PermissionDenied {
-            counts.turned_away = Some(format!("{name} ({address}) cannot be joined: {error}"));
+            activity.turned_away = Some(format!("{name} ({address}) cannot be joined: {error}"));
         } else {
             let remedy = remedy(error);
-            counts.unreachable = Some(format!("cannot reach {name} ({address}): {error}{remedy}"));
+            activity.unreachable =
+                Some(format!("cannot reach {name} ({address}): {error}{remedy}"));
         }
     }
 }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::greeting::{self, Answer, Hello, MAX_GREETING_LEN};
 use super::tls::{Tls, TlsConnection};
 use super::transport::{Tcp, Transport};
-use crate::station::Shared;
+use crate::shared::Shared;
 
 /// Room for the books of a very large run.
 const MAX_LEN: usize = 16 << 20;

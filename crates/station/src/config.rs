@@ -1,0 +1,68 @@
+//! What a station is started with.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use relaywood_proto::{Event, Excerpt, Genesis};
+
+use crate::monitor::Monitoring;
+use crate::{Identity, Tap, Tcp, Transport};
+
+/// Sees every event once it is in the record. It runs on the station's thread, so it must be quick.
+pub type Observer = Box<dyn FnMut(&Event) + Send>;
+
+/// What a station needs in order to start.
+pub struct Config {
+    /// The run.
+    pub genesis: Arc<Genesis>,
+    /// The station's key. Its place in the roster is the station's id.
+    pub identity: Identity,
+    /// The folder for the outbox, the council's log and checkpoints.
+    pub state: PathBuf,
+    /// The folder for the [record](crate::record).
+    pub record: PathBuf,
+    /// The run's first weights. Without them, the model is fetched from a neighbour.
+    pub weights: Option<Vec<f32>>,
+    /// Books to start from if the disk has none. A station that is not in the genesis needs them.
+    pub excerpt: Option<Excerpt>,
+    /// Where to listen, if not at the address that the roster gives.
+    pub listen: Option<String>,
+    /// Whether to serve the live page, the metrics and the health check.
+    pub monitor: Monitoring,
+    /// What carries the bytes.
+    pub transport: Arc<dyn Transport>,
+    /// Intercepts every message that is sent. Only the lab sets it.
+    pub tap: Option<Box<dyn Tap>>,
+    /// Whether the record keeps the values of accepted updates.
+    pub record_vectors: bool,
+    /// Whether the record keeps every parcel that was heard.
+    pub record_heard: bool,
+    /// Called with each event.
+    pub observer: Option<Observer>,
+}
+
+impl Config {
+    /// An ordinary station, on TCP.
+    pub fn new(
+        genesis: Arc<Genesis>,
+        identity: Identity,
+        state: PathBuf,
+        record: PathBuf,
+    ) -> Config {
+        Config {
+            genesis,
+            identity,
+            state,
+            record,
+            weights: None,
+            excerpt: None,
+            listen: None,
+            monitor: Monitoring::Off,
+            transport: Arc::new(Tcp),
+            tap: None,
+            record_vectors: false,
+            record_heard: false,
+            observer: None,
+        }
+    }
+}

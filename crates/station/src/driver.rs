@@ -8,7 +8,7 @@ use relaywood_proto::{Event, File, MS, Micros, Node, Output, SECOND, StationId, 
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 
-use crate::disk::{Disk, Report, State};
+use crate::disk::{Disk, DiskEvent, StateFolder};
 use crate::monitor::Logger;
 use crate::net::{Endpoint, Input, Network, Tls};
 use crate::record::Recorder;
@@ -17,14 +17,16 @@ use crate::{Config, Error, Observer, Receipt, Result};
 
 /// Connections stop reading when this many inputs wait for the node.
 const MAX_INPUTS: usize = 64;
+/// The node gets the trainer's measurements no more often than this, however fast it steps.
 const SAMPLE_EVERY: Micros = 100 * MS;
 
+/// Owns everything that runs on the station's thread.
 pub struct Driver {
     shared: Arc<Shared>,
     network: Network,
     inputs: mpsc::Receiver<Input>,
     disk: Disk,
-    reports: mpsc::UnboundedReceiver<Report>,
+    disk_events: mpsc::UnboundedReceiver<DiskEvent>,
     recorder: Recorder,
     logger: Logger,
     observer: Option<Observer>,
@@ -43,11 +45,11 @@ impl Driver {
     pub fn new(
         config: Config,
         me: StationId,
-        mut state: State,
+        mut state: StateFolder,
         shared: Arc<Shared>,
     ) -> Result<Self> {
         let (input_sender, inputs) = mpsc::channel(MAX_INPUTS);
-        let (report_sender, reports) = mpsc::unbounded_channel();
+        let (disk_sender, disk_events) = mpsc::unbounded_channel();
         let endpoint = Arc::new(Endpoint {
             tls: Tls::new(&config.identity, shared.traffic.clone()),
             transport: config.transport.clone(),
@@ -69,7 +71,7 @@ impl Driver {
             recorder.add_trouble(damage);
         }
         Ok(Driver {
-            disk: state.into_disk(&config.genesis, recorder.barrier(), report_sender)?,
+            disk: state.into_disk(&config.genesis, recorder.syncer(), disk_sender)?,
             network: Network::new(endpoint, me, config.tap),
             logger: Logger::default(),
             observer: config.observer,
@@ -80,7 +82,7 @@ impl Driver {
             next_sample: 0,
             shared,
             inputs,
-            reports,
+            disk_events,
             recorder,
         })
     }
@@ -92,16 +94,16 @@ impl Driver {
         tokio::pin!(timer, stop);
         let mut batch = Vec::new();
         loop {
-            let mut report = None;
+            let mut from_disk = None;
             tokio::select! {
                 biased;
                 () = &mut stop => return self.finish().await,
-                received = self.reports.recv() => report = Some(received.ok_or(Error::Stopped)?),
+                received = self.disk_events.recv() => from_disk = Some(received.ok_or(Error::Stopped)?),
                 _ = self.inputs.recv_many(&mut batch, MAX_INPUTS) => {}
                 () = &mut timer => {}
                 () = shared.wake.notified() => {}
             }
-            let due = self.turn(report, &mut batch);
+            let due = self.turn(from_disk, &mut batch);
             let due = Instant::from_std(shared.started + Duration::from_micros(due as u64));
             if timer.is_elapsed() || timer.deadline() != due {
                 timer.as_mut().reset(due);
@@ -110,11 +112,13 @@ impl Driver {
     }
 
     /// Gives the node all that has come in, and says when it next needs the time.
-    fn turn(&mut self, report: Option<Report>, batch: &mut Vec<Input>) -> Micros {
+    fn turn(&mut self, from_disk: Option<DiskEvent>, batch: &mut Vec<Input>) -> Micros {
         let shared = self.shared.clone();
         let mut node = shared.node.lock();
         let now = shared.now();
-        report.into_iter().for_each(|report| self.handle_report(&mut node, now, report));
+        from_disk
+            .into_iter()
+            .for_each(|from_disk| self.handle_disk_event(&mut node, now, from_disk));
         for input in batch.drain(..) {
             if let Input::Caller(..) = input {
                 // What was meant for the caller's old connection must not reach its new one.
@@ -141,13 +145,13 @@ impl Driver {
         due
     }
 
-    fn handle_report(&mut self, node: &mut Node, now: Micros, report: Report) {
-        match report {
-            Report::Synced(tickets) => {
+    fn handle_disk_event(&mut self, node: &mut Node, now: Micros, from_disk: DiskEvent) {
+        match from_disk {
+            DiskEvent::Synced(tickets) => {
                 self.unsynced -= tickets.len();
                 tickets.into_iter().for_each(|ticket| node.handle_synced(now, ticket));
             }
-            Report::Trouble(writer, trouble) => self.set_trouble(writer, trouble),
+            DiskEvent::Trouble(writer, trouble) => self.set_trouble(writer, trouble),
         }
     }
 
@@ -183,9 +187,9 @@ impl Driver {
         self.events.iter().for_each(|event| self.recorder.add(event));
         let recorded = self.recorder.flush();
         // While the record cannot be written, the outbox takes nothing on and forgets nothing.
-        let may_go =
+        let may_start =
             |(_, write): &mut (Ticket, Write)| recorded.is_ok() || write.file != File::Outbox;
-        for (ticket, write) in self.writes.extract_if(.., may_go) {
+        for (ticket, write) in self.writes.extract_if(.., may_start) {
             self.unsynced += 1;
             self.disk.submit(ticket, write);
         }
@@ -228,8 +232,8 @@ impl Driver {
             if self.unsynced == 0 || !self.troubles.is_empty() {
                 return self.disk.close().and(self.recorder.stop());
             }
-            let report = self.reports.recv().await.ok_or(Error::Stopped)?;
-            self.handle_report(&mut shared.node.lock(), now, report);
+            let from_disk = self.disk_events.recv().await.ok_or(Error::Stopped)?;
+            self.handle_disk_event(&mut shared.node.lock(), now, from_disk);
         }
     }
 }

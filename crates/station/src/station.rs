@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use relaywood_proto::{Excerpt, File, Node, NodeConfig, Round, StationId, UpdateId, Verdict};
 use serde::{Deserialize, Serialize};
 
-use crate::disk::State;
+use crate::disk::StateFolder;
 use crate::driver::Driver;
 use crate::monitor::Monitor;
 use crate::shared::{Shared, StopGuard};
@@ -66,7 +66,7 @@ impl Station {
         let roster = config.excerpt.as_ref().map_or(&genesis.roster, |seen| &seen.books.roster);
         let id = roster.find(&config.identity.public_key());
         let id = id.ok_or_else(|| Error::NotOnRoster(genesis.name.clone()))?;
-        let state = State::lock(&config.state, genesis.digest(), id)?;
+        let state = StateFolder::lock(&config.state, genesis.digest(), id)?;
 
         let (ready, is_ready) = mpsc::sync_channel(1);
         let run = move || run_station(config, id, state, ready);
@@ -160,7 +160,7 @@ impl Drop for Station {
     }
 }
 
-fn restore_node(config: &mut Config, me: StationId, state: &mut State) -> Result<Node> {
+fn restore_node(config: &mut Config, me: StationId, state: &mut StateFolder) -> Result<Node> {
     let weights = config.weights.take();
     let node_config = NodeConfig {
         genesis: config.genesis.clone(),
@@ -186,7 +186,7 @@ fn restore_node(config: &mut Config, me: StationId, state: &mut State) -> Result
 fn run_station(
     mut config: Config,
     me: StationId,
-    mut state: State,
+    mut state: StateFolder,
     ready: mpsc::SyncSender<(Arc<Shared>, Option<Monitor>)>,
 ) -> Result<()> {
     let shared = Arc::new(Shared::new(restore_node(&mut config, me, &mut state)?));

@@ -184,6 +184,7 @@ fn frame_at(bytes: &Bytes, offset: usize) -> Option<(Header, Bytes)> {
 }
 
 /// Finds the records, and the length of the part of the file before the first bad frame.
+/// `placed_len` is the length in the file's label, or none if the label is damaged.
 pub fn scan(bytes: &Bytes, placed_len: Option<u64>) -> (Contents, u64) {
     let (mut records, mut offset) = (Vec::new(), HEADER_LEN + LABEL_LEN);
     while let Some((_, record)) = frame_at(bytes, offset) {

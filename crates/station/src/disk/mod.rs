@@ -16,15 +16,15 @@ use self::log::Log;
 pub(crate) use self::log::scan;
 pub(crate) use self::log::{put_in_place, replace_file, sync_parent};
 use self::writer::Writer;
-pub(crate) use self::writer::{Barrier, Report};
+pub(crate) use self::writer::{BeforeReplace, DiskEvent};
 use crate::{Error, Result};
 
 /// Prepares a founding station's state folder. Do it once, before the station's very first start.
 ///
-/// Never do it again after a disk has been lost: a council member would forget its votes, and yet be
-/// believed.
+/// Never do it again after a disk has been lost. A council member would take part in elections at once,
+/// without knowing that it has forgotten its votes.
 pub fn prepare_state(state: &Path, genesis: &Genesis, me: StationId) -> Result<()> {
-    let mut folder = State::lock(state, genesis.digest(), me)?;
+    let mut folder = StateFolder::lock(state, genesis.digest(), me)?;
     for write in founding_writes(genesis, me) {
         if !folder.read(write.file)?.is_empty() {
             return Err(Error::bad_file(state, "this folder has been prepared already"));
@@ -67,7 +67,7 @@ pub(crate) fn create_folder(path: &Path) -> Result<()> {
 }
 
 /// The state folder while the station starts.
-pub(crate) struct State {
+pub(crate) struct StateFolder {
     path: PathBuf,
     owner: Digest,
     lock: fs::File,
@@ -76,8 +76,8 @@ pub(crate) struct State {
     pub damage: Vec<String>,
 }
 
-impl State {
-    pub fn lock(path: &Path, run: Digest, me: StationId) -> Result<State> {
+impl StateFolder {
+    pub fn lock(path: &Path, run: Digest, me: StationId) -> Result<StateFolder> {
         create_folder(path)?;
         let lock_path = path.join("lock");
         let lock = fs::File::create(&lock_path).map_err(Error::disk("create", &lock_path))?;
@@ -88,10 +88,16 @@ impl State {
         // The last process may have died between a rename and the sync of its folder.
         sync_parent(&lock_path).map_err(Error::disk("sync", path))?;
         let owner = owner(run, me);
-        Ok(State { path: path.to_owned(), owner, lock, logs: BTreeMap::new(), damage: Vec::new() })
+        Ok(StateFolder {
+            path: path.to_owned(),
+            owner,
+            lock,
+            logs: BTreeMap::new(),
+            damage: Vec::new(),
+        })
     }
 
-    /// The records of a file that can be relied on.
+    /// A file's records, less any that damage has made unreliable.
     pub fn read(&mut self, file: File) -> Result<Vec<Bytes>> {
         let (mut log, mut contents) = Log::open(path_of(&self.path, file), self.owner)?;
         if let Some(damage) = contents.damage {
@@ -113,12 +119,13 @@ impl State {
         Ok(contents.records)
     }
 
-    /// Starts the writing threads. `before_outbox_replace` guards what the outbox is about to forget.
+    /// Starts the writing threads. `before_outbox_replace` runs before the outbox forgets any update,
+    /// so that the record can be synced first.
     pub fn into_disk(
         mut self,
         genesis: &Genesis,
-        before_outbox_replace: Barrier,
-        reports: UnboundedSender<Report>,
+        before_outbox_replace: BeforeReplace,
+        reports: UnboundedSender<DiskEvent>,
     ) -> Result<Disk> {
         let fragments = genesis.settings.layout.fragment_ids().map(File::Fragment);
         for file in [File::Outbox, File::Council, File::Books].into_iter().chain(fragments) {

@@ -16,7 +16,7 @@ const RETRY_AFTER: Duration = Duration::from_millis(500);
 
 /// What a writer tells the driver.
 #[derive(Debug, PartialEq)]
-pub enum Report {
+pub enum DiskEvent {
     /// These writes are durable.
     Synced(Vec<Ticket>),
     /// The named writer has begun to fail, for this reason, or has ceased to.
@@ -24,7 +24,7 @@ pub enum Report {
 }
 
 /// Something that must succeed before any of a writer's files is replaced.
-pub type Barrier = Box<dyn FnMut() -> Result<()> + Send>;
+pub type BeforeReplace = Box<dyn FnMut() -> Result<()> + Send>;
 
 /// All the waiting writes to one file, which one fsync will cover.
 struct Commit {
@@ -78,8 +78,8 @@ impl Writer {
     pub fn spawn(
         name: &'static str,
         logs: BTreeMap<File, Log>,
-        before_replace: Option<Barrier>,
-        reports: UnboundedSender<Report>,
+        before_replace: Option<BeforeReplace>,
+        reports: UnboundedSender<DiskEvent>,
     ) -> Result<Writer> {
         let queue = Arc::<(Mutex<Queue>, Condvar)>::default();
         let worker = Worker { name, logs, before_replace, reports, queue: queue.clone() };
@@ -109,8 +109,8 @@ impl Drop for Writer {
 struct Worker {
     name: &'static str,
     logs: BTreeMap<File, Log>,
-    before_replace: Option<Barrier>,
-    reports: UnboundedSender<Report>,
+    before_replace: Option<BeforeReplace>,
+    reports: UnboundedSender<DiskEvent>,
     queue: Arc<(Mutex<Queue>, Condvar)>,
 }
 
@@ -122,14 +122,14 @@ impl Worker {
             match self.carry_out(&commit.write) {
                 Ok(()) => {
                     if failing.take_if(|failed| *failed == file).is_some() {
-                        self.report(Report::Trouble(self.name, None));
+                        self.report(DiskEvent::Trouble(self.name, None));
                     }
-                    self.report(Report::Synced(commit.tickets));
+                    self.report(DiskEvent::Synced(commit.tickets));
                 }
                 Err(error) if self.queue.0.lock().closing => return Err(error),
                 Err(error) => {
                     if failing.replace(file).is_none() {
-                        self.report(Report::Trouble(self.name, Some(error.to_string())));
+                        self.report(DiskEvent::Trouble(self.name, Some(error.to_string())));
                     }
                     self.retry_later(commit);
                 }
@@ -149,7 +149,7 @@ impl Worker {
         if !write.replace {
             return log.append(&write.records);
         }
-        self.before_replace.as_mut().map_or(Ok(()), |barrier| barrier())?;
+        self.before_replace.as_mut().map_or(Ok(()), |before| before())?;
         log.replace(&write.records)
     }
 
@@ -160,7 +160,7 @@ impl Worker {
         self.queue.1.wait_while_until(&mut queue, |queue| !queue.closing, until);
     }
 
-    fn report(&self, report: Report) {
+    fn report(&self, report: DiskEvent) {
         // If the driver has gone, nobody is waiting.
         self.reports.send(report).ok();
     }
@@ -188,13 +188,13 @@ mod tests {
         };
 
         append(1, "first");
-        assert!(matches!(reports.blocking_recv(), Some(Report::Trouble(_, Some(_)))));
+        assert!(matches!(reports.blocking_recv(), Some(DiskEvent::Trouble(_, Some(_)))));
         append(2, "second");
         std::fs::remove_dir(&obstacle).unwrap();
-        assert_eq!(reports.blocking_recv(), Some(Report::Trouble("outbox", None)));
+        assert_eq!(reports.blocking_recv(), Some(DiskEvent::Trouble("outbox", None)));
         drop(writer);
         let tickets = std::iter::from_fn(|| reports.blocking_recv()).flat_map(|report| {
-            let Report::Synced(tickets) = report else { panic!("{report:?}") };
+            let DiskEvent::Synced(tickets) = report else { panic!("{report:?}") };
             tickets
         });
         assert_eq!(tickets.collect::<Vec<_>>(), [Ticket(1), Ticket(2)]);

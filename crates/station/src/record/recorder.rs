@@ -9,13 +9,13 @@ use std::time::{Duration, Instant, SystemTime};
 use relaywood_proto::{Entry, Event, Incarnation, Layout, PackedManifest, Seal, StationId, Update};
 
 use super::{Applied, Fact, Latest, Logged, files};
-use crate::disk::{Barrier, create_folder, sync_parent};
+use crate::disk::{BeforeReplace, create_folder, sync_parent};
 use crate::frame::Header;
 use crate::{Config, Error, Result};
 
 const REJECTION_LINE_EVERY: Duration = Duration::from_millis(100);
-/// While the disk refuses, this much waits in memory. After that only lines about the station's own
-/// updates are kept, and those end, because it has stopped accepting.
+/// While the disk refuses writes, this much waits in memory. Beyond it, only lines about the station's
+/// own updates are kept. Those are few, because the station accepts no more updates meanwhile.
 const MAX_UNWRITTEN_LEN: usize = 16 << 20;
 
 /// The writer of one start's file.
@@ -32,7 +32,9 @@ pub struct Recorder {
     /// Frames that the file has yet to take, and the offset after them.
     unwritten: Vec<u8>,
     end: u64,
+    /// Lines dropped while the disk refused writes.
     left_out: u64,
+    /// The rejections since the last line about them.
     rejections: Option<Fact<PackedManifest>>,
     next_rejection_line: Instant,
 }
@@ -63,8 +65,8 @@ impl Recorder {
         Ok(recorder)
     }
 
-    /// Makes all that has been flushed durable, from another thread.
-    pub fn barrier(&self) -> Barrier {
+    /// A function that makes all that has been flushed durable. Any thread may call it.
+    pub fn syncer(&self) -> BeforeReplace {
         let (file, path) = (self.file.clone(), self.path.clone());
         Box::new(move || file.sync_data().map_err(Error::disk("sync", &path)))
     }
@@ -188,6 +190,6 @@ impl Recorder {
         self.push_summaries();
         self.push(&Fact::Stop);
         self.flush()?;
-        self.barrier()()
+        self.syncer()()
     }
 }

@@ -177,16 +177,14 @@ impl Ledger {
         entry: &Entry,
     ) -> Result<()> {
         let (Entry { id, verdict }, round) = (*entry, seal.round);
-        let (name, age, reason) = match verdict {
-            Verdict::Full => ("full", None, None),
-            Verdict::DownWeighted { age } => {
-                let reason = seal.terms.map(|terms| {
-                    let (bound, weight) = (terms.staleness_bound, terms.weight(verdict));
-                    format!("older than the bound of {bound} sweeps, so weighted by {weight:.3}")
-                });
-                ("down_weighted", Some(age), reason)
-            }
-            Verdict::Refused { age } => ("refused", Some(age), Some(refusal_reason(seal.terms))),
+        let (name, age) = (verdict.name(), verdict.age());
+        let reason = match verdict {
+            Verdict::Full => None,
+            Verdict::DownWeighted { .. } => seal.terms.map(|terms| {
+                let (bound, weight) = (terms.staleness_bound, terms.weight(verdict));
+                format!("older than the bound of {bound} sweeps, so weighted by {weight:.3}")
+            }),
+            Verdict::Refused { .. } => Some(refusal_reason(seal.terms)),
         };
         let origin = id.origin;
         if self.json {

@@ -80,6 +80,12 @@ impl FragmentId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Incarnation(#[serde(with = "postcard::fixint::le")] pub u32);
 
+impl fmt::Display for Incarnation {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{:08x}", self.0)
+    }
+}
+
 /// The name of an update, unique for the whole run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct UpdateId {
@@ -93,7 +99,7 @@ pub struct UpdateId {
 
 impl fmt::Display for UpdateId {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        write!(f, "{}/{:08x}/{}", self.origin, self.incarnation.0, self.sequence)
+        write!(f, "{}/{}/{}", self.origin, self.incarnation, self.sequence)
     }
 }
 

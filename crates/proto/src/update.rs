@@ -39,6 +39,29 @@ pub enum Verdict {
     },
 }
 
+impl Verdict {
+    /// Every verdict's [name](Self::name).
+    pub const NAMES: [&str; 3] = ["full", "down_weighted", "refused"];
+
+    /// Its name in records, metrics and JSON.
+    pub fn name(self) -> &'static str {
+        let [full, down_weighted, refused] = Verdict::NAMES;
+        match self {
+            Verdict::Full => full,
+            Verdict::DownWeighted { .. } => down_weighted,
+            Verdict::Refused { .. } => refused,
+        }
+    }
+
+    /// The update's age. It is not kept for those at full weight.
+    pub fn age(self) -> Option<u32> {
+        match self {
+            Verdict::Full => None,
+            Verdict::DownWeighted { age } | Verdict::Refused { age } => Some(age),
+        }
+    }
+}
+
 /// A line of a manifest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Entry {

@@ -7,14 +7,13 @@ use parking_lot::Mutex;
 use prometheus::core::Collector;
 use prometheus::proto::MetricFamily;
 use prometheus::{CounterVec, GaugeVec, Histogram, HistogramOpts, Opts, TextEncoder};
-use relaywood_proto::{Bulletin, Condition, Event, Micros, StationId, Stopwatch, Verdict};
+use relaywood_proto::{Bulletin, Condition, Event, Micros, Stopwatch, Verdict};
 
 use super::survey::seconds;
 use super::{Desk, Verdicts};
 use crate::{Result, Status};
 
 const VALID: &str = "the metrics' names and labels are constants";
-const VERDICTS: [&str; 3] = ["full", "down_weighted", "refused"];
 
 /// What is counted event by event. Everything else is read when a scrape comes.
 pub(super) struct Meters {
@@ -48,7 +47,9 @@ impl Meters {
             settled: counters("updates_settled_total", "Own updates sealed.", "verdict"),
             parent_changes: counters("parent_changes_total", "Changes of parent.", "reason"),
         };
-        VERDICTS.iter().for_each(|verdict| meters.settled.with_label_values(&[verdict]).reset());
+        Verdict::NAMES
+            .iter()
+            .for_each(|verdict| meters.settled.with_label_values(&[verdict]).reset());
         meters
     }
 
@@ -59,12 +60,7 @@ impl Meters {
         }
         match event {
             Event::Settled { outcome: Some((_, verdict)), .. } => {
-                let verdict = match verdict {
-                    Verdict::Full => VERDICTS[0],
-                    Verdict::DownWeighted { .. } => VERDICTS[1],
-                    Verdict::Refused { .. } => VERDICTS[2],
-                };
-                self.settled.with_label_values(&[verdict]).inc();
+                self.settled.with_label_values(&[verdict.name()]).inc();
             }
             Event::Parent { reason, .. } => self.parent_changes.with_label_values(&[reason]).inc(),
             _ => {}
@@ -170,10 +166,8 @@ impl Desk {
             info,
         );
         sheet.put("seal_age_seconds", "Time since a seal last arrived.", seconds(now - sealed_at));
-        let ids = (0..chain.roster().0.len() as u32).map(StationId);
-        let Verdicts { full, down_weighted, refused } =
-            Verdicts::of(ids.filter_map(|id| chain.books().ledger.account(id)));
-        let counts = VERDICTS.into_iter().zip([full, down_weighted, refused]);
+        let Verdicts { full, down_weighted, refused } = Verdicts::in_books(chain.books());
+        let counts = Verdict::NAMES.into_iter().zip([full, down_weighted, refused]);
         let counts = counts.map(|(verdict, count)| ([verdict], count as f64));
         // A gauge, because a restarted station goes back to its checkpoint's count, and not to zero.
         sheet.put_all("run_sealed_updates", "All updates in the ledger.", ["verdict"], counts);

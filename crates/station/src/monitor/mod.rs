@@ -137,7 +137,7 @@ fn listen(monitoring: &Monitoring) -> Result<Option<TcpListener>> {
 fn publish(listener: &TcpListener, incarnation: Incarnation, file: &Path) -> Result<String> {
     let url = format!("http://{}", listener.local_addr().map_err(Error::Threads)?);
     // A full disk is just when the monitor is wanted, so it starts even without this file.
-    if let Err(error) = std::fs::write(file, format!("{url}\n{:08x}\n", incarnation.0)) {
+    if let Err(error) = std::fs::write(file, format!("{url}\n{incarnation}\n")) {
         tracing::warn!(%error, "cannot write {}", file.display());
     }
     Ok(url)

@@ -25,14 +25,13 @@ impl Desk {
             chain.roster().iter().map(|(id, _)| (id, node.sighting(id))).collect();
         let recent = node.bulletins().map(|(at, bulletin)| summary(now - at, bulletin)).collect();
         let curve = node.curve().points().to_vec();
-        let incarnation = format!("{:08x}", node.incarnation().0);
+        let incarnation = node.incarnation().to_string();
         drop(node);
 
         let stations: Vec<_> =
             sightings.iter().map(|(id, sighting)| row(now, chain.books(), *id, sighting)).collect();
         let repairs =
             sightings.into_iter().filter_map(|(id, sighting)| Some((id, sighting.repair?)));
-        let ids = (0..chain.roster().0.len() as u32).map(StationId);
         let terms = chain.latest_terms();
         Ok(Overview {
             run: self.genesis.name.clone(),
@@ -47,7 +46,7 @@ impl Desk {
             planned_s: self.genesis.settings.planned_s,
             staleness_bound: terms.map(|terms| terms.staleness_bound),
             refuse_after: terms.map(|terms| terms.refuse_after),
-            updates: Verdicts::of(ids.filter_map(|id| chain.books().ledger.account(id))),
+            updates: Verdicts::in_books(chain.books()),
             curve,
             recent,
             stations,
@@ -58,6 +57,12 @@ impl Desk {
 }
 
 impl Verdicts {
+    /// The totals of every origin, removed ones included.
+    pub(super) fn in_books(books: &Books) -> Verdicts {
+        let ids = (0..books.roster.0.len() as u32).map(StationId);
+        Verdicts::of(ids.filter_map(|id| books.ledger.account(id)))
+    }
+
     /// The totals of some origins' accounts.
     pub fn of<'a>(accounts: impl IntoIterator<Item = &'a Account>) -> Verdicts {
         let mut total = Verdicts::default();

@@ -19,7 +19,7 @@ impl Line {
 fn describe(fact: &Fact) -> (&'static str, Value) {
     match fact {
         Fact::Start { incarnation, run, .. } => {
-            let incarnation = format!("{:08x}", incarnation.0);
+            let incarnation = incarnation.to_string();
             ("start", json!({ "incarnation": incarnation, "run": run.to_string() }))
         }
         Fact::Accepted(update) => ("accepted", logged(update)),
@@ -32,7 +32,7 @@ fn describe(fact: &Fact) -> (&'static str, Value) {
         }
         Fact::Settled { id, outcome } => {
             let (round, verdict) = outcome.unzip();
-            let (verdict, age) = verdict.map(name_and_age).unzip();
+            let (verdict, age) = (verdict.map(Verdict::name), verdict.and_then(Verdict::age));
             let id = id.to_string();
             ("settled", json!({ "id": id, "round": round, "verdict": verdict, "age": age }))
         }
@@ -85,7 +85,7 @@ fn applied(seal: &Applied) -> Value {
         "amendments": seal.amendments,
     });
     let mut verdicts = verdicts(&seal.manifest);
-    for key in ["full", "down_weighted", "refused"] {
+    for key in Verdict::NAMES {
         fields[key] = verdicts[key].take();
     }
     for refusal in fields["refused"].as_array_mut().into_iter().flatten() {
@@ -106,12 +106,4 @@ fn verdicts(manifest: &[Entry]) -> Value {
         }
     }
     json!({ "full": full, "down_weighted": down_weighted, "refused": refused })
-}
-
-fn name_and_age(verdict: Verdict) -> (&'static str, Option<u32>) {
-    match verdict {
-        Verdict::Full => ("full", None),
-        Verdict::DownWeighted { age } => ("down_weighted", Some(age)),
-        Verdict::Refused { age } => ("refused", Some(age)),
-    }
 }

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::path::Path;
 
-use relaywood_proto::{Account, Entry, Excerpt, File, Round, Terms, UpdateId};
+use relaywood_proto::{Account, Entry, Excerpt, File, Incarnation, Round, Terms, UpdateId};
 use serde::Serialize;
 
 use super::{Applied, Fact, Reader};
@@ -105,7 +105,7 @@ impl Life {
             incarnations.retain(|known| *known != span.incarnation);
             incarnations.push(span.incarnation);
         }
-        let life = |incarnation| {
+        let life = |incarnation: Incarnation| {
             let mut spans: Vec<_> =
                 account.spans.iter().filter(|span| span.incarnation == incarnation).collect();
             spans.sort_by_key(|span| span.first);
@@ -115,7 +115,7 @@ impl Life {
                 gaps.extend((span.first > expected).then(|| [expected, span.first - 1]));
             }
             let last_sequence = last_sequence.unwrap_or(0);
-            Life { incarnation: format!("{:08x}", incarnation.0), last_sequence, gaps }
+            Life { incarnation: incarnation.to_string(), last_sequence, gaps }
         };
         incarnations.into_iter().map(life).collect()
     }
@@ -123,7 +123,7 @@ impl Life {
 
 #[cfg(test)]
 mod tests {
-    use relaywood_proto::{Incarnation, Ledger, StationId, Verdict};
+    use relaywood_proto::{Ledger, StationId, Verdict};
 
     use super::*;
 

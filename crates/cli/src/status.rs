@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use relaywood_proto::Condition;
-use relaywood_station::monitor::{ADDRESS_FILE, Overview, Row, USUAL_ADDRESS};
+use relaywood_station::monitor::{ADDRESS_FILE, DEFAULT_ADDRESS, Overview, Row};
 
 use crate::output::{duration, some, station_folder, with_columns};
 
@@ -21,7 +21,7 @@ const SHOWN_STATIONS: usize = 20;
 #[derive(Args)]
 pub struct Status {
     /// Whom to ask: a running station's folder, a running lab's folder, or a monitor's address
-    #[arg(default_value = USUAL_ADDRESS, value_name = "DIR|ADDRESS")]
+    #[arg(default_value = DEFAULT_ADDRESS, value_name = "DIR|ADDRESS")]
     station: String,
     /// List every station, and not only those that need attention
     #[arg(long)]

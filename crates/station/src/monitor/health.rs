@@ -1,14 +1,14 @@
 //! Whether this station is doing its job.
 
-use relaywood_proto::SECOND;
+use relaywood_proto::{Micros, SECOND};
 
-use super::Desk;
+use super::Sources;
 
-/// Seals may be this many rounds late, and this long, before that is worth telling anyone.
+/// A station is unwell once it has had no seal for `LATE` plus `LATE_ROUNDS` rounds.
+const LATE: Micros = 5 * SECOND;
 const LATE_ROUNDS: i64 = 5;
-const LATE: i64 = 5 * SECOND;
 
-impl Desk {
+impl Sources {
     /// What is wrong with this station, if anything is.
     pub(super) fn ailment(&self) -> Option<String> {
         let status = match self.shared.status() {

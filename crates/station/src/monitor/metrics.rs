@@ -9,8 +9,7 @@ use prometheus::proto::MetricFamily;
 use prometheus::{CounterVec, GaugeVec, Histogram, HistogramOpts, Opts, TextEncoder};
 use relaywood_proto::{Bulletin, Condition, Event, Micros, Stopwatch, Verdict};
 
-use super::survey::seconds;
-use super::{Desk, Verdicts};
+use super::{Sources, Verdicts, seconds};
 use crate::{Result, Status};
 
 const VALID: &str = "the metrics' names and labels are constants";
@@ -74,9 +73,9 @@ fn opts(name: &str, help: &str) -> Opts {
 
 /// One scrape's answer. A name that ends in `_total` is a counter's, and any other a gauge's.
 #[derive(Default)]
-struct Sheet(Vec<MetricFamily>);
+struct Scrape(Vec<MetricFamily>);
 
-impl Sheet {
+impl Scrape {
     fn put(&mut self, name: &str, help: &str, value: impl Into<f64>) {
         self.put_all(name, help, [], [([], value.into())]);
     }
@@ -143,12 +142,12 @@ impl Sheet {
     }
 }
 
-impl Desk {
+impl Sources {
     /// Every metric, in Prometheus's text format.
     pub(super) fn metrics(&self) -> Result<String> {
-        let mut sheet = Sheet::default();
-        sheet.put_status(&self.shared.status()?);
-        sheet.put("healthy", "Whether /health answers ok.", self.ailment().is_none());
+        let mut scrape = Scrape::default();
+        scrape.put_status(&self.shared.status()?);
+        scrape.put("healthy", "Whether /health answers ok.", self.ailment().is_none());
 
         let node = self.shared.node.lock();
         let (now, sealed_at, chain) = (self.shared.now(), node.sealed_at(), node.chain().clone());
@@ -159,28 +158,28 @@ impl Desk {
         let (me, version) = (&chain.roster().0[self.me.index()], env!("CARGO_PKG_VERSION"));
         let (id, region) = (self.me.to_string(), me.region.to_string());
         let info = [([&*self.genesis.name, &*id, &*me.name, &*region, version], 1.0)];
-        sheet.put_all(
+        scrape.put_all(
             "station_info",
             "Who this is.",
             ["run", "id", "name", "region", "version"],
             info,
         );
-        sheet.put("seal_age_seconds", "Time since a seal last arrived.", seconds(now - sealed_at));
+        scrape.put("seal_age_seconds", "Time since a seal last arrived.", seconds(now - sealed_at));
         let Verdicts { full, down_weighted, refused } = Verdicts::in_books(chain.books());
         let counts = Verdict::NAMES.into_iter().zip([full, down_weighted, refused]);
         let counts = counts.map(|(verdict, count)| ([verdict], count as f64));
         // A gauge, because a restarted station goes back to its checkpoint's count, and not to zero.
-        sheet.put_all("run_sealed_updates", "All updates in the ledger.", ["verdict"], counts);
+        scrape.put_all("run_sealed_updates", "All updates in the ledger.", ["verdict"], counts);
         if let Some(terms) = chain.latest_terms() {
             let help = "Older updates are down-weighted.";
-            sheet.put("run_staleness_bound_sweeps", help, terms.staleness_bound);
+            scrape.put("run_staleness_bound_sweeps", help, terms.staleness_bound);
         }
-        bulletin.inspect(|(_, bulletin)| sheet.put_bulletin(bulletin));
+        bulletin.inspect(|(_, bulletin)| scrape.put_bulletin(bulletin));
 
         let Meters { delivery, staleness, settled, parent_changes, .. } = &self.meters;
         let counted: [&dyn Collector; 4] = [delivery, staleness, settled, parent_changes];
-        sheet.0.extend(counted.into_iter().flat_map(Collector::collect));
-        sheet.0.retain(|family| !family.get_metric().is_empty());
-        Ok(TextEncoder::new().encode_to_string(&sheet.0).expect(VALID))
+        scrape.0.extend(counted.into_iter().flat_map(Collector::collect));
+        scrape.0.retain(|family| !family.get_metric().is_empty());
+        Ok(TextEncoder::new().encode_to_string(&scrape.0).expect(VALID))
     }
 }

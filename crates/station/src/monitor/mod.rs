@@ -10,7 +10,6 @@ mod metrics;
 mod overview;
 mod refusals;
 mod server;
-mod survey;
 
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
@@ -20,7 +19,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use relaywood_proto::{Event, Genesis, Incarnation, StationId};
+use relaywood_proto::{Event, Genesis, Incarnation, MS, Micros, SECOND, StationId};
 use tokio::sync::oneshot;
 
 pub(crate) use self::log::Logger;
@@ -32,7 +31,7 @@ use crate::shared::Shared;
 use crate::{Config, Error, Result};
 
 /// Where a station's monitor listens unless it is told otherwise, or the port is taken.
-pub const USUAL_ADDRESS: &str = "127.0.0.1:7480";
+pub const DEFAULT_ADDRESS: &str = "127.0.0.1:7480";
 /// The file in the state folder that has the monitor's URL, and on a second line the incarnation
 /// that serves it. A station that is killed leaves it behind, and its port may go to another.
 pub const ADDRESS_FILE: &str = "monitor";
@@ -43,14 +42,14 @@ pub enum Monitoring {
     /// It does not. The station still takes part in the census.
     #[default]
     Off,
-    /// At [`USUAL_ADDRESS`], or on any free loopback port if that one is taken.
+    /// At [`DEFAULT_ADDRESS`], or on any free loopback port if that one is taken.
     Loopback,
     /// At exactly this address. There is no login, so anyone who can reach it can look.
     At(String),
 }
 
 /// What the monitor's answers are made from.
-struct Desk {
+struct Sources {
     me: StationId,
     genesis: Arc<Genesis>,
     shared: Arc<Shared>,
@@ -59,7 +58,7 @@ struct Desk {
     latest_overview: Mutex<Option<(Instant, Bytes)>>,
 }
 
-impl Desk {
+impl Sources {
     fn note(&self, event: &Event) {
         let now = self.shared.now();
         self.meters.note(now, event);
@@ -82,7 +81,7 @@ impl Monitor {
         let address_file = config.state.join(ADDRESS_FILE);
         let Some(listener) = listen(&config.monitor)? else { return Ok(None) };
         let url = publish(&listener, shared.node.lock().incarnation(), &address_file)?;
-        let desk = Arc::new(Desk {
+        let sources = Arc::new(Sources {
             me,
             genesis: config.genesis.clone(),
             shared: shared.clone(),
@@ -90,7 +89,7 @@ impl Monitor {
             refusals: Mutex::default(),
             latest_overview: Mutex::default(),
         });
-        let (mut observer, ours) = (config.observer.take(), desk.clone());
+        let (mut observer, ours) = (config.observer.take(), sources.clone());
         config.observer = Some(Box::new(move |event| {
             ours.note(event);
             observer.iter_mut().for_each(|observer| observer(event));
@@ -98,7 +97,7 @@ impl Monitor {
 
         let (stop, stopped) = oneshot::channel();
         let serve = move || {
-            if let Err(error) = server::serve(listener, desk, stopped) {
+            if let Err(error) = server::serve(listener, sources, stopped) {
                 tracing::error!(%error, "the monitor has stopped");
             }
         };
@@ -128,7 +127,7 @@ fn listen(monitoring: &Monitoring) -> Result<Option<TcpListener>> {
     };
     match monitoring {
         Monitoring::Off => Ok(None),
-        Monitoring::Loopback => bind(USUAL_ADDRESS).or_else(|_| bind("127.0.0.1:0")).map(Some),
+        Monitoring::Loopback => bind(DEFAULT_ADDRESS).or_else(|_| bind("127.0.0.1:0")).map(Some),
         Monitoring::At(address) => bind(address).map(Some),
     }
 }
@@ -141,4 +140,9 @@ fn publish(listener: &TcpListener, incarnation: Incarnation, file: &Path) -> Res
         tracing::warn!(%error, "cannot write {}", file.display());
     }
     Ok(url)
+}
+
+/// A span in seconds. It is cut to the millisecond, which keeps the JSON short.
+fn seconds(span: Micros) -> f64 {
+    (span.max(0) / MS) as f64 / (SECOND / MS) as f64
 }

@@ -4,8 +4,7 @@ use std::collections::VecDeque;
 
 use relaywood_proto::{Entry, Micros, SECOND, Seal, Verdict};
 
-use super::Refusals;
-use super::survey::seconds;
+use super::{Refusals, seconds};
 use crate::record::refusal_reason;
 
 const MAX_KEPT: usize = 256;

@@ -16,7 +16,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::{sleep, timeout};
 
-use super::Desk;
+use super::Sources;
 use crate::Result;
 
 /// The overview is made at most this often, however many are looking.
@@ -39,36 +39,36 @@ const FILES: [(&str, &str, &str); 6] = [
 /// Answers requests until the sender of `stopped` is dropped.
 pub(super) fn serve(
     listener: std::net::TcpListener,
-    desk: Arc<Desk>,
+    sources: Arc<Sources>,
     stopped: oneshot::Receiver<()>,
 ) -> io::Result<()> {
     listener.set_nonblocking(true)?;
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-        tokio::spawn(admit(TcpListener::from_std(listener)?, desk));
+        tokio::spawn(accept_connections(TcpListener::from_std(listener)?, sources));
         stopped.await.ok();
         Ok(())
     })
 }
 
-async fn admit(listener: TcpListener, desk: Arc<Desk>) {
-    let places = Arc::new(Semaphore::new(MAX_CONNECTIONS));
-    while let Ok(place) = places.clone().acquire_owned().await {
+async fn accept_connections(listener: TcpListener, sources: Arc<Sources>) {
+    let permits = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+    while let Ok(permit) = permits.clone().acquire_owned().await {
         let Ok((stream, _)) = listener.accept().await else {
             sleep(Duration::from_millis(100)).await;
             continue;
         };
-        let conversation = timeout(MAX_CONNECTION_TIME, converse(stream, desk.clone()));
-        tokio::spawn(async move { drop((conversation.await, place)) });
+        let connection = timeout(MAX_CONNECTION_TIME, serve_connection(stream, sources.clone()));
+        tokio::spawn(async move { drop((connection.await, permit)) });
     }
 }
 
-async fn converse(stream: TcpStream, desk: Arc<Desk>) -> hyper::Result<()> {
+async fn serve_connection(stream: TcpStream, sources: Arc<Sources>) -> hyper::Result<()> {
     let service =
-        service_fn(|request| std::future::ready(Ok::<_, Infallible>(desk.answer(&request))));
+        service_fn(|request| std::future::ready(Ok::<_, Infallible>(sources.answer(&request))));
     http1::Builder::new().keep_alive(false).serve_connection(TokioIo::new(stream), service).await
 }
 
-impl Desk {
+impl Sources {
     fn answer<Body>(&self, request: &Request<Body>) -> Response<Full<Bytes>> {
         if !matches!(*request.method(), Method::GET | Method::HEAD) {
             return respond(StatusCode::METHOD_NOT_ALLOWED, TEXT, "the monitor is read-only\n");

@@ -1,5 +1,7 @@
 //! One station's picture of the whole run. Programs rely on these names.
 
+mod gather;
+
 use relaywood_proto::{Condition, Round, StationId};
 use serde::{Deserialize, Serialize};
 

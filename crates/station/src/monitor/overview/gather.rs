@@ -1,22 +1,16 @@
 //! Making the [`Overview`] from what the node knows.
 
-use relaywood_proto::{
-    Account, Books, Bulletin, MS, Micros, Percentiles, Repair, SECOND, Sighting, StationId,
-};
+use relaywood_proto::{Account, Books, Bulletin, Micros, Percentiles, Repair, Sighting, StationId};
 
-use super::{Desk, Overview, Repairs, Row, Spread, Summary, Verdicts};
+use super::{Overview, Repairs, Row, Spread, Summary, Verdicts};
 use crate::Result;
+use crate::monitor::{Sources, seconds};
 
 /// Repairs further apart than this had different causes, even if they left the same parent.
 const SAME_CAUSE_S: f64 = 3.0;
 
-/// To the millisecond, which keeps the JSON short.
-pub(super) fn seconds(span: Micros) -> f64 {
-    (span.max(0) / MS) as f64 / (SECOND / MS) as f64
-}
-
-impl Desk {
-    pub(super) fn overview(&self) -> Result<Overview> {
+impl Sources {
+    pub(crate) fn overview(&self) -> Result<Overview> {
         self.shared.check_running()?;
         let mut node = self.shared.node.lock();
         let (now, complete) = (self.shared.now(), node.watch());
@@ -50,7 +44,7 @@ impl Desk {
             curve,
             recent,
             stations,
-            repairs: gather(now, repairs.collect()),
+            repairs: group_by_cause(now, repairs.collect()),
             refusals: self.refusals.lock().list(now),
         })
     }
@@ -58,7 +52,7 @@ impl Desk {
 
 impl Verdicts {
     /// The totals of every origin, removed ones included.
-    pub(super) fn in_books(books: &Books) -> Verdicts {
+    pub(crate) fn in_books(books: &Books) -> Verdicts {
         let ids = (0..books.roster.0.len() as u32).map(StationId);
         Verdicts::of(ids.filter_map(|id| books.ledger.account(id)))
     }
@@ -106,7 +100,7 @@ fn row(now: Micros, books: &Books, id: StationId, sighting: &Sighting) -> Row {
 }
 
 /// Makes one line of all the children that a relay's failure moved.
-fn gather(now: Micros, mut repairs: Vec<(StationId, (Micros, Repair))>) -> Vec<Repairs> {
+fn group_by_cause(now: Micros, mut repairs: Vec<(StationId, (Micros, Repair))>) -> Vec<Repairs> {
     repairs.sort_by_key(|(_, (at, _))| -at);
     let mut lines: Vec<Repairs> = Vec::new();
     for (station, (at, Repair { from, to, reason, silence_ms })) in repairs {

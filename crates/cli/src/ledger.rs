@@ -10,7 +10,7 @@ use clap::{Args, ValueEnum};
 use relaywood_proto::{Entry, Excerpt, Incarnation, StationId, UpdateId, Verdict};
 use relaywood_station::monitor::Verdicts;
 use relaywood_station::record::{
-    Applied, Coverage, Life, each_verdict, has_accepted, refusal_reason, saved_books,
+    Applied, Coverage, SealedSequences, each_verdict, has_accepted, refusal_reason, saved_books,
 };
 use serde_json::json;
 
@@ -97,27 +97,27 @@ impl Ledger {
         let stations = (0..).map(StationId).zip(&books.roster.0);
         for (id, station) in stations.filter(|(id, _)| origin.is_none_or(|origin| origin == *id)) {
             let (name, account) = (&station.name, books.ledger.account(id));
-            let (updates, lives) =
-                (Verdicts::of(account), account.map_or(Vec::new(), Life::all_in));
+            let (updates, sequences) =
+                (Verdicts::of(account), account.map_or(Vec::new(), SealedSequences::all_in));
             let last_round = account.map(|account| account.last_round);
             if self.json {
                 let line = json!({
                     "station": id, "name": name, "as_of": as_of, "updates": updates,
-                    "last_round": last_round, "incarnations": lives,
+                    "last_round": last_round, "incarnations": sequences,
                 });
                 writeln!(out, "{line}")?;
                 continue;
             }
             let Verdicts { full, down_weighted, refused } = updates;
-            let gaps = lives.iter().flat_map(|life| &life.gaps);
+            let gaps = sequences.iter().flat_map(|sealed| &sealed.gaps);
             let missing: u64 = gaps.map(|[first, last]| u64::from(last - first) + 1).sum();
-            let (last_round, starts) = (some(last_round.as_slice()), lives.len());
+            let (last_round, starts) = (some(last_round.as_slice()), sequences.len());
             writeln!(
                 out,
                 "{id}\t{name}\t{full}\t{down_weighted}\t{refused}\t{last_round}\t{starts}\t{missing}"
             )?;
             if origin.is_some() {
-                incarnations(out, &lives)?;
+                incarnations(out, &sequences)?;
             }
         }
         Ok(())
@@ -259,13 +259,15 @@ fn range(first: u64, last: u64) -> String {
     if first == last { first.to_string() } else { format!("{first}-{last}") }
 }
 
-fn incarnations(out: &mut dyn Write, lives: &[Life]) -> Result<()> {
+fn incarnations(out: &mut dyn Write, sequences: &[SealedSequences]) -> Result<()> {
     writeln!(out, "\nINCARNATION\tLAST SEQUENCE\tGAPS")?;
-    for (place, Life { incarnation, last_sequence, gaps }) in lives.iter().enumerate() {
+    for (place, SealedSequences { incarnation, last_sequence, gaps }) in
+        sequences.iter().enumerate()
+    {
         let gaps: Vec<_> =
             gaps.iter().map(|[first, last]| range((*first).into(), (*last).into())).collect();
         let gaps = if gaps.is_empty() { "none".to_owned() } else { gaps.join(", ") };
-        let latest = if place + 1 == lives.len() { " (latest)" } else { "" };
+        let latest = if place + 1 == sequences.len() { " (latest)" } else { "" };
         writeln!(out, "{incarnation}{latest}\t{last_sequence}\t{gaps}")?;
     }
     Ok(())

@@ -66,7 +66,7 @@ impl Station {
         let mut weights = Flat::of_mut(&mut weights)?;
         let read = || {
             let mut trainer = self.trainer.lock();
-            trainer.check(weights.len())?;
+            trainer.check_len(weights.len())?;
             trainer.read_into(|start, values| weights.write(start, values))
         };
         Ok(py.detach(read).map_err(raise)?.map(Reading))
@@ -83,7 +83,7 @@ impl Station {
         let gradient = Flat::of(&gradient)?;
         let submit = || {
             let mut trainer = self.trainer.lock();
-            trainer.check(gradient.len())?;
+            trainer.check_len(gradient.len())?;
             if !gradient.is_finite() {
                 return Ok(false);
             }
@@ -100,7 +100,7 @@ impl Station {
 
     /// Whether training is over. A node that is busy is not waited for: the next call will tell.
     fn is_over(&self, py: Python) -> PyResult<bool> {
-        Ok(py.detach(|| self.station.glance(Node::is_over)).map_err(raise)?.unwrap_or(false))
+        Ok(py.detach(|| self.station.try_inspect(Node::is_over)).map_err(raise)?.unwrap_or(false))
     }
 
     /// The fields of `relaywood.Status`, as JSON.
@@ -178,7 +178,7 @@ impl Station {
     }
 
     fn write_final(&self, weights: &mut Flat<Sink>) -> station::Result<bool> {
-        self.trainer.lock().check(weights.len())?;
+        self.trainer.lock().check_len(weights.len())?;
         let parts = self.station.inspect(|node| {
             let layout = node.chain().layout().clone();
             let parts = layout.fragment_ids().map(|fragment| node.params(fragment).cloned());

@@ -96,7 +96,7 @@ impl Station {
     }
 
     /// Looks at the node, unless that would mean waiting for it.
-    pub fn glance<T>(&self, look: impl FnOnce(&Node) -> T) -> Result<Option<T>> {
+    pub fn try_inspect<T>(&self, look: impl FnOnce(&Node) -> T) -> Result<Option<T>> {
         self.shared.check_running()?;
         Ok(self.shared.node.try_lock().map(|node| look(&node)))
     }
@@ -181,8 +181,10 @@ fn restore_node(config: &mut Config, me: StationId, state: &mut StateFolder) -> 
     Ok(node?)
 }
 
-/// The model is loaded on the thread that will go on replacing it. An allocator keeps a pool for each
-/// thread, and what was freed in another's would stay resident: up to eight bytes a parameter.
+/// The body of the station's thread.
+///
+/// The model is loaded here, and not by the caller, because the allocator keeps a pool for each thread.
+/// A model loaded elsewhere would stay resident after it was replaced: up to eight bytes a parameter.
 fn run_station(
     mut config: Config,
     me: StationId,

@@ -29,7 +29,8 @@ impl Work {
         Work { learner: new(layout.len(fragment)), base: None }
     }
 
-    /// Lets go of a fragment's old state. Otherwise a trainer that pauses would keep a second model.
+    /// Moves on to the fragment's newest state, which frees the old one. Otherwise a trainer that
+    /// pauses would keep a second copy of the model in memory.
     pub fn follow(&mut self, node: &Node, fragment: FragmentId) {
         if let Some(params) = node.params(fragment) {
             self.learner.follow(params, node.chain().books().marks[fragment.index()].step);
@@ -84,7 +85,7 @@ impl Trainer {
     /// Pass the same slice each time. While a fragment is catching up, its part is left as it was,
     /// and training goes on from there.
     pub fn read(&mut self, weights: &mut [f32]) -> Result<bool> {
-        self.check(weights.len())?;
+        self.check_len(weights.len())?;
         let write =
             |start, values: &[f32]| weights[start..][..values.len()].copy_from_slice(values);
         Ok(self.read_into(write)?.is_some())
@@ -108,8 +109,8 @@ impl Trainer {
         Ok(self.reading())
     }
 
-    /// The fragments that are current. With a large model the node is busy for long stretches, and
-    /// the weights in hand will do for one more step.
+    /// The fragments that are current. With a large model the node can be busy for a long time. Then
+    /// this gives none, and the trainer takes one more step at the weights that it has.
     fn views(&self) -> Vec<(FragmentId, View)> {
         let node = if self.is_large() {
             self.shared.node.try_lock_for(Duration::from_secs_f32(self.sample.step_s / 100.0))
@@ -126,7 +127,7 @@ impl Trainer {
 
     /// Takes the gradient at the weights that were read last. If it is not finite, none of it is used.
     pub fn submit(&mut self, gradient: &[f32], loss: f32) -> Result<()> {
-        self.check(gradient.len())?;
+        self.check_len(gradient.len())?;
         let reading = self.reading().ok_or(Error::NoModel)?;
         // Without an early exit inside a block, the compiler can check many values at once.
         let finite = |block: &[f32]| block.iter().fold(true, |all, value| all & value.is_finite());
@@ -192,7 +193,7 @@ impl Trainer {
     }
 
     /// Checks that `given` values are as many as the model has.
-    pub fn check(&self, given: usize) -> Result<()> {
+    pub fn check_len(&self, given: usize) -> Result<()> {
         let expected = self.layout.parameters;
         if given == expected { Ok(()) } else { Err(Error::WrongLength { expected, given }) }
     }

@@ -16,7 +16,9 @@ use relaywood_proto::{
 };
 use serde::{Deserialize, Serialize};
 
-pub use self::query::{Coverage, Life, each_verdict, has_accepted, refusal_reason, saved_books};
+pub use self::query::{
+    Coverage, SealedSequences, each_verdict, has_accepted, refusal_reason, saved_books,
+};
 pub use self::reader::Reader;
 pub(crate) use self::recorder::Recorder;
 use crate::{Error, Result};
@@ -31,6 +33,9 @@ pub struct Line {
 }
 
 /// What a record can say. Most facts are [events](relaywood_proto::Event), and mean the same.
+///
+/// This is the format on disk, which has to stay readable when the protocol's own types change. That
+/// is why it repeats their fields, and does not embed them. Add new variants at the end.
 ///
 /// `M` is the form that manifests take: packed on the disk, and a list of entries once read.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -132,7 +137,7 @@ pub struct Logged {
     pub len: u32,
 }
 
-/// A [seal](relaywood_proto::Seal) that was carried out.
+/// What an audit needs of a [seal](relaywood_proto::Seal) that was carried out.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Applied<M = Vec<Entry>> {
     /// The round.
@@ -170,9 +175,9 @@ pub struct Applied<M = Vec<Entry>> {
 /// Each origin's last update in the seals of one file so far. Manifests are packed against it, so
 /// that a file can be read with nothing but itself.
 #[derive(Default)]
-struct Latest(Vec<Option<UpdateId>>);
+struct LatestIds(Vec<Option<UpdateId>>);
 
-impl Latest {
+impl LatestIds {
     fn get(&self, origin: StationId) -> Option<UpdateId> {
         *self.0.get(origin.index())?
     }

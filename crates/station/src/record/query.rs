@@ -26,6 +26,7 @@ pub struct Coverage {
 impl Coverage {
     /// Whether the seal is new to the search. A restart applies some seals a second time.
     fn admit(&mut self, seal: &Applied) -> bool {
+        // The lowest bit is set so that no digest looks like a missing round.
         let mark =
             seal.seal.0.iter().take(8).fold(0, |mark, byte| mark << 8 | u64::from(*byte)) | 1;
         let place = seal.round.0 as usize;
@@ -85,9 +86,9 @@ pub fn saved_books(state: &Path, record: &Path) -> Result<Option<Excerpt>> {
     records.first().map(decode).transpose().map_err(|error| Error::bad_file(state, error))
 }
 
-/// What the ledger holds from one start of an origin.
+/// Which updates of one incarnation of an origin the ledger holds.
 #[derive(Clone, Debug, PartialEq, Serialize)]
-pub struct Life {
+pub struct SealedSequences {
     /// The incarnation, in hexadecimal.
     pub incarnation: String,
     /// The highest sequence number that has been sealed.
@@ -97,15 +98,15 @@ pub struct Life {
     pub gaps: Vec<[u32; 2]>,
 }
 
-impl Life {
+impl SealedSequences {
     /// An origin's incarnations. The one that was last heard of comes last.
-    pub fn all_in(account: &Account) -> Vec<Life> {
+    pub fn all_in(account: &Account) -> Vec<SealedSequences> {
         let mut incarnations = Vec::new();
         for span in &account.spans {
             incarnations.retain(|known| *known != span.incarnation);
             incarnations.push(span.incarnation);
         }
-        let life = |incarnation: Incarnation| {
+        let of_incarnation = |incarnation: Incarnation| {
             let mut spans: Vec<_> =
                 account.spans.iter().filter(|span| span.incarnation == incarnation).collect();
             spans.sort_by_key(|span| span.first);
@@ -115,9 +116,9 @@ impl Life {
                 gaps.extend((span.first > expected).then(|| [expected, span.first - 1]));
             }
             let last_sequence = last_sequence.unwrap_or(0);
-            Life { incarnation: incarnation.to_string(), last_sequence, gaps }
+            SealedSequences { incarnation: incarnation.to_string(), last_sequence, gaps }
         };
-        incarnations.into_iter().map(life).collect()
+        incarnations.into_iter().map(of_incarnation).collect()
     }
 }
 
@@ -134,14 +135,17 @@ mod tests {
             let id = UpdateId { origin, incarnation: Incarnation(incarnation), sequence };
             ledger.record(Round(1), Entry { id, verdict: Verdict::Full });
         }
-        let life = |name: &str, last_sequence, gaps| Life {
+        let of_incarnation = |name: &str, last_sequence, gaps| SealedSequences {
             incarnation: name.into(),
             last_sequence,
             gaps,
         };
         assert_eq!(
-            Life::all_in(ledger.account(origin).unwrap()),
-            [life("0000000a", 7, vec![[0, 1], [4, 6]]), life("0000000b", 0, vec![])]
+            SealedSequences::all_in(ledger.account(origin).unwrap()),
+            [
+                of_incarnation("0000000a", 7, vec![[0, 1], [4, 6]]),
+                of_incarnation("0000000b", 0, vec![])
+            ]
         );
     }
 

@@ -6,11 +6,12 @@ use std::path::{Path, PathBuf};
 
 use relaywood_proto::PackedManifest;
 
-use super::{Applied, Fact, Latest, Line, files};
+use super::{Applied, Fact, LatestIds, Line, files};
 use crate::frame::{HEADER_LEN, Header, has_unwritten_sector};
 use crate::{Error, Result};
 
-/// Memory is set aside by these two numbers, so a line with more is taken for damage.
+/// A line that claims more origins or values than this is taken for damage, since believing it would
+/// allocate without bound.
 const MAX_ORIGINS: u32 = 1 << 20;
 const MAX_VALUES: u32 = 1 << 22;
 
@@ -60,14 +61,14 @@ struct FileReader {
     /// The current frame, header and all, and how much of it has been used.
     frame: Vec<u8>,
     used: usize,
-    latest: Latest,
+    latest: LatestIds,
     at_us: u64,
 }
 
 impl FileReader {
     fn open(path: PathBuf) -> Result<FileReader> {
         let file = File::open(&path).map_err(Error::disk("read", &path))?;
-        let (input, latest) = (BufReader::with_capacity(1 << 16, file), Latest::default());
+        let (input, latest) = (BufReader::with_capacity(1 << 16, file), LatestIds::default());
         Ok(FileReader { path, input, offset: 0, frame: Vec::new(), used: 0, latest, at_us: 0 })
     }
 

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use relaywood_proto::{Entry, Event, Incarnation, Layout, PackedManifest, Seal, StationId, Update};
 
-use super::{Applied, Fact, Latest, Logged, files};
+use super::{Applied, Fact, LatestIds, Logged, files};
 use crate::disk::{BeforeReplace, create_folder, sync_parent};
 use crate::frame::Header;
 use crate::{Config, Error, Result};
@@ -25,7 +25,7 @@ pub struct Recorder {
     layout: Layout,
     keeps_vectors: bool,
     keeps_heard: bool,
-    latest: Latest,
+    latest: LatestIds,
     last_at_us: u64,
     /// The lines of the next frame.
     lines: Vec<u8>,
@@ -52,7 +52,7 @@ impl Recorder {
             layout: config.genesis.settings.layout.clone(),
             keeps_vectors: config.record_vectors,
             keeps_heard: config.record_heard,
-            latest: Latest::default(),
+            latest: LatestIds::default(),
             last_at_us: 0,
             lines: Vec::new(),
             unwritten: Vec::new(),

@@ -188,7 +188,7 @@ fn name_of(operator: &Operator, id: StationId) -> String {
 }
 
 fn roster(mut operator: Operator) -> Result<()> {
-    let standings = operator.survey()?;
+    let statuses = operator.statuses()?;
     let books = operator.books();
     println!(
         "{:>4}  {:<20} {:>6} {:>6}  {:<8} {:<24} now",
@@ -196,7 +196,7 @@ fn roster(mut operator: Operator) -> Result<()> {
     );
     for (id, station) in books.roster.iter() {
         let seat = if books.council.contains(&id) { "on the council, " } else { "" };
-        let now = match standings.iter().find(|(asked, _)| *asked == id).map(|(_, answer)| answer) {
+        let now = match statuses.iter().find(|(asked, _)| *asked == id).map(|(_, answer)| answer) {
             Some(Ok(status)) if status.leading => format!("leading, at round {}", status.round),
             Some(Ok(status)) => format!("{seat}at round {}", status.round),
             Some(Err(error)) => format!("{seat}{error}"),

@@ -1,0 +1,65 @@
+//! Founding a run.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use relaywood_proto::{Genesis, Roster, Settings, Station};
+
+use super::Operator;
+use crate::deploy::invitation::{self, Invitation};
+use crate::deploy::{Architecture, Rate};
+use crate::disk::create_folder;
+use crate::{Error, Identity, Result};
+
+/// What an operator decides at the start.
+pub struct Founding {
+    /// A name for people.
+    pub name: String,
+    /// The first stations.
+    pub stations: Vec<Station>,
+    /// A safetensors file of the model's first weights.
+    pub weights: PathBuf,
+    /// The rate that suits synchronous SGD with momentum 0.9, unless the file gives a rate.
+    pub sync_rate: Option<f32>,
+    /// How long training is meant to take.
+    pub planned_s: f32,
+}
+
+impl Operator {
+    /// Founds a run. `adjust` may change the settings that were derived for it.
+    pub fn found(
+        path: &Path,
+        founding: Founding,
+        adjust: impl FnOnce(&mut Settings),
+    ) -> Result<Operator> {
+        let folder = path.join("invitation");
+        if Invitation::is_in(&folder) {
+            return Err(Error::bad_file(path, "a run has been founded here: use another folder"));
+        }
+        let Founding { name, stations, weights: start, sync_rate, planned_s } = founding;
+        let (architecture, weights) = Architecture::load(&start)?;
+        let no_rate = || Error::bad_file(&start, "it names no learning rate: give one");
+        let rate = sync_rate.map(Rate::Sgd).or(architecture.rate).ok_or_else(no_rate)?;
+        let (Rate::Sgd(value) | Rate::Adam(value)) = rate;
+        if ![value, planned_s].iter().all(|value| *value > 0.0 && value.is_finite()) {
+            return Err(Error::Refused("the rate and the duration must be above zero".to_owned()));
+        }
+        let mut roster = Roster::default();
+        stations.into_iter().try_for_each(|station| roster.add(station))?;
+        roster.check_relays()?;
+
+        create_folder(&folder)?;
+        let key_path = path.join("operator.key");
+        // A key that served another run would make that run's orders good in this one.
+        let identity = Identity::generate();
+        identity.save(&key_path)?;
+        let mut settings = architecture.settings(&weights, &roster, rate, planned_s);
+        settings.operator = Some(identity.public_key());
+        adjust(&mut settings);
+        let genesis = Arc::new(Genesis::new(name, settings, roster, &weights, |_| true));
+        invitation::copy(&start, &Invitation::weights_in(&folder))?;
+        let invitation = Invitation { genesis, excerpt: None };
+        invitation.save(&folder)?;
+        Ok(Operator { path: path.to_owned(), identity, invitation })
+    }
+}

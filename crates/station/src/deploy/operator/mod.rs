@@ -1,0 +1,171 @@
+//! The operator: founds a run, changes its roster, ends it, and rescues it.
+//!
+//! The operator's machine takes no part in training. It contacts stations only when a command is given.
+
+mod founding;
+mod recovery;
+mod requests;
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use relaywood_proto::{Books, Change, Excerpt, Genesis, Order, StationId, Status};
+
+pub use self::founding::Founding;
+pub use self::recovery::Recovery;
+use self::requests::{Replies, answered, progress};
+use super::invitation::Invitation;
+use crate::net::{Reply, Request};
+use crate::{Error, Identity, Result};
+
+const RETRY_AFTER: Duration = Duration::from_millis(250);
+/// Longer than any election. A council without a leader for this long has lost its majority.
+const LEADERLESS_LIMIT: Duration = Duration::from_secs(10);
+/// How long an order may take to be sealed, once there is a leader.
+const ORDER_LIMIT: Duration = Duration::from_secs(120);
+
+/// An operator's folder: the key that gives orders, and the invitation.
+pub struct Operator {
+    path: PathBuf,
+    identity: Identity,
+    invitation: Invitation,
+}
+
+impl Operator {
+    /// Opens the folder in which a run was founded.
+    pub fn open(path: &Path) -> Result<Operator> {
+        if !Invitation::is_in(&path.join("invitation")) {
+            return Err(Error::bad_file(path, "no run was founded in this folder"));
+        }
+        let identity = Identity::load(&path.join("operator.key"))?;
+        let invitation = Invitation::load(&path.join("invitation"))?;
+        Ok(Operator { path: path.to_owned(), identity, invitation })
+    }
+
+    /// The folder to hand to stations. Every command brings it up to date.
+    pub fn invitation(&self) -> PathBuf {
+        self.path.join("invitation")
+    }
+
+    /// The run.
+    pub fn genesis(&self) -> &Genesis {
+        &self.invitation.genesis
+    }
+
+    /// The books, as last seen.
+    pub fn books(&self) -> Books {
+        self.invitation.books()
+    }
+
+    /// The run's clock, as last seen.
+    pub fn elapsed_s(&self) -> f32 {
+        self.invitation.excerpt.as_ref().map_or(0.0, |seen| seen.seal.elapsed_ms as f32 / 1e3)
+    }
+
+    /// Asks every station that may relay for its status, and takes the newest books among them.
+    pub fn statuses(&mut self) -> Result<Vec<(StationId, io::Result<Status>)>> {
+        let replies = self.ask(self.relays(), Request::Status)?;
+        if let Some((station, _)) = answered(&replies).max_by_key(|(_, reply)| progress(reply)) {
+            self.take_books(station)?;
+        }
+        Ok(replies.into_iter().map(|(id, reply)| (id, reply.map(|reply| reply.status))).collect())
+    }
+
+    /// Finds the leader, and takes its books.
+    pub fn refresh(&mut self) -> Result<StationId> {
+        // The council that we know of is asked first. If none of it leads, it may have been replaced.
+        let (began, mut everyone) = (Instant::now(), false);
+        loop {
+            let asked = if everyone { self.relays() } else { self.books().council };
+            // Once the leader has answered, dead members need not be waited for.
+            let epoch = self.books().mandate.epoch();
+            let leads = |reply: &Reply| reply.status.leading && reply.epoch >= epoch;
+            let replies = self.ask_until(asked, Request::Status, leads)?;
+            let newest =
+                answered(&replies).max_by_key(|(_, r)| (r.epoch, r.status.leading, progress(r)));
+            if let Some((station, reply)) = newest
+                && self.take_books(station)?
+                && reply.status.leading
+            {
+                return Ok(station);
+            }
+            if everyone && began.elapsed() > LEADERLESS_LIMIT {
+                return Err(self.no_leader(&replies));
+            }
+            everyone = true;
+            std::thread::sleep(RETRY_AFTER);
+        }
+    }
+
+    /// Has the council seal the change that `decide` makes of the latest books, if it makes one.
+    pub fn order(
+        &mut self,
+        decide: impl FnOnce(&Operator) -> Result<Option<Change>>,
+    ) -> Result<()> {
+        let mut leader = self.refresh()?;
+        let Some(change) = decide(self)? else { return Ok(()) };
+        let order = Order::sign(change, &self.books(), &self.identity)?;
+        let began = Instant::now();
+        while self.books().mandate.orders() < order.warrant.number {
+            if began.elapsed() > ORDER_LIMIT || self.books().mandate.closed {
+                return Err(Error::Refused("the council has not sealed the order".to_owned()));
+            }
+            // A refusal only means that the lead has moved, or that the order is in already.
+            self.ask(vec![leader], Request::Order(Box::new(order.clone())))?;
+            std::thread::sleep(RETRY_AFTER);
+            leader = self.refresh()?;
+        }
+        if self.books().mandate.warrant != Some(order.warrant) {
+            return Err(Error::Refused("another order was given meanwhile: try again".to_owned()));
+        }
+        Ok(())
+    }
+
+    /// The stations worth asking: those that have an address, and are fully trusted.
+    fn relays(&self) -> Vec<StationId> {
+        let roster = self.books().roster;
+        roster.iter().map(|(id, _)| id).filter(|id| roster.may_relay(*id)).collect()
+    }
+
+    /// A station's books, if it gives any that the genesis vouches for.
+    fn fetch_books(&self, station: StationId) -> Result<Option<Excerpt>> {
+        let reply = self.ask(vec![station], Request::Books)?.pop();
+        let founding = Invitation { excerpt: None, ..self.invitation.clone() }.books();
+        let is_genuine = |excerpt: &Excerpt| {
+            [&self.books(), &founding]
+                .iter()
+                .any(|known| excerpt.check(known, &self.identity).is_ok())
+        };
+        Ok(reply.and_then(|(_, reply)| reply.ok()?.books).filter(is_genuine))
+    }
+
+    /// Keeps a station's books, and says whether they have every order that we know of.
+    fn take_books(&mut self, station: StationId) -> Result<bool> {
+        let orders = |books: &Books| (books.mandate.epoch(), books.mandate.orders());
+        match self.fetch_books(station)? {
+            Some(excerpt) if orders(&excerpt.books) >= orders(&self.books()) => {
+                self.keep(excerpt).map(|()| true)
+            }
+            // Before the first seal, the genesis is all the books there are.
+            found => Ok(found.is_none() && self.invitation.excerpt.is_none()),
+        }
+    }
+
+    fn keep(&mut self, excerpt: Excerpt) -> Result<()> {
+        self.invitation.excerpt = Some(excerpt);
+        self.invitation.save(&self.invitation())
+    }
+
+    fn no_leader(&self, replies: &Replies) -> Error {
+        let Books { roster, council, .. } = self.books();
+        let seats = replies.iter().filter(|(id, _)| council.contains(id));
+        let describe = |(id, reply): &(StationId, io::Result<Reply>)| match reply {
+            Ok(reply) => {
+                format!("{} is at round {}", roster.0[id.index()].name, reply.status.round)
+            }
+            Err(error) => format!("{}: {error}", roster.0[id.index()].name),
+        };
+        Error::NoLeader(seats.map(describe).collect())
+    }
+}

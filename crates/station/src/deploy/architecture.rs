@@ -1,15 +1,14 @@
-//! The named tensors behind the flat list of parameters, and their form as safetensors.
+//! The named tensors behind the flat list of parameters.
 
-use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs;
-use std::path::{Path, PathBuf};
 
 use relaywood_proto::{Genesis, Roster, Settings};
-use safetensors::{Dtype, SafeTensors};
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, Result};
+
+/// What is assumed where a rate for SGD is needed, and only Adam's is known.
+const USUAL_SGD_RATE: f32 = 0.1;
 
 /// One of the model's trained tensors.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -93,7 +92,7 @@ impl Architecture {
     }
 
     /// Each tensor as rows and columns, which is how the optimiser sees it.
-    pub fn matrices(&self) -> Vec<[usize; 2]> {
+    fn matrices(&self) -> Vec<[usize; 2]> {
         let matrix = |tensor: &Tensor| match tensor.shape.split_first() {
             Some((rows, rest)) => [*rows, rest.iter().product()],
             None => [1, 1],
@@ -138,126 +137,6 @@ impl Architecture {
     fn find(&self, name: &str) -> Option<&Tensor> {
         self.tensors.iter().find(|tensor| tensor.name == name)
     }
-
-    /// Reads a safetensors file's trained tensors as a flat list. Unless its metadata says which
-    /// those are, they are all of its floating-point tensors, in order of name.
-    pub fn load(path: &Path) -> Result<(Architecture, Vec<f32>)> {
-        let bytes = fs::read(path).map_err(Error::disk("read", path))?;
-        let file = parse(path, &bytes)?;
-        let header = SafeTensors::read_metadata(&bytes).ok();
-        let described =
-            header.as_ref().and_then(|(_, header)| header.metadata().as_ref()?.get("relaywood"));
-        let architecture = match described {
-            Some(json) => {
-                serde_json::from_str(json).map_err(|error| Error::bad_file(path, error))?
-            }
-            None => {
-                let floats = file.iter().filter(|(_, view)| FLOATS.contains(&view.dtype()));
-                let mut tensors: Vec<_> =
-                    floats.map(|(name, view)| Tensor::new(name, view.shape())).collect();
-                tensors.sort_by(|a, b| a.name.cmp(&b.name));
-                Architecture { tensors, ..Architecture::default() }
-            }
-        };
-        let weights = architecture.flatten(path, &file)?;
-        Ok((architecture, weights))
-    }
-
-    /// Reads this architecture's tensors from a safetensors file, which may hold others too.
-    pub fn read(&self, path: &Path) -> Result<Vec<f32>> {
-        let bytes = fs::read(path).map_err(Error::disk("read", path))?;
-        self.flatten(path, &parse(path, &bytes)?)
-    }
-
-    fn flatten(&self, path: &Path, file: &SafeTensors) -> Result<Vec<f32>> {
-        let mut weights = Vec::with_capacity(self.parameters());
-        for Tensor { name, shape, .. } in &self.tensors {
-            let view = file.tensor(name).ok().filter(|view| view.shape() == shape);
-            let Some(view) = view.filter(|view| FLOATS.contains(&view.dtype())) else {
-                return Err(Error::bad_file(path, format!("it has no float {name} of {shape:?}")));
-            };
-            let pairs = view.data().as_chunks().0.iter();
-            match view.dtype() {
-                Dtype::BF16 => {
-                    weights.extend(pairs.map(|b| half::bf16::from_le_bytes(*b).to_f32()))
-                }
-                Dtype::F16 => weights.extend(pairs.map(|b| half::f16::from_le_bytes(*b).to_f32())),
-                Dtype::F64 => weights.extend(
-                    view.data().as_chunks().0.iter().map(|b| f64::from_le_bytes(*b) as f32),
-                ),
-                _ => {
-                    weights.extend(view.data().as_chunks().0.iter().map(|b| f32::from_le_bytes(*b)))
-                }
-            }
-        }
-        if weights.is_empty() || !weights.iter().all(|weight| weight.is_finite()) {
-            return Err(Error::bad_file(path, "it holds no weights, or some that are not finite"));
-        }
-        Ok(weights)
-    }
-
-    /// Writes `weights` as f32 safetensors. So that `load_state_dict` finds every key, any other
-    /// tensor in the files of `rest` is copied in, from the first of them that has it.
-    pub fn write(&self, weights: &[f32], rest: &[PathBuf], path: &Path) -> Result<()> {
-        if weights.len() != self.parameters() {
-            return Err(Error::WrongLength { expected: self.parameters(), given: weights.len() });
-        }
-        let read = |rest: &PathBuf| fs::read(rest).map_err(Error::disk("read", rest));
-        let files = rest.iter().map(read).collect::<Result<Vec<_>>>()?;
-        let (mut tensors, mut start) = (BTreeMap::new(), 0);
-        for tensor in &self.tensors {
-            let data = bytemuck::cast_slice(&weights[start..][..tensor.parameters()]);
-            for name in tensor.aliases.iter().chain([&tensor.name]) {
-                tensors.insert(name.clone(), Stored(Dtype::F32, tensor.shape.clone(), data));
-            }
-            start += tensor.parameters();
-        }
-        for (rest, bytes) in rest.iter().zip(&files) {
-            for (name, view) in parse(rest, bytes)?.tensors() {
-                tensors.entry(name).or_insert(Stored(
-                    view.dtype(),
-                    view.shape().to_vec(),
-                    view.data(),
-                ));
-            }
-        }
-        let draft = path.with_extension("new");
-        safetensors::serialize_to_file(tensors, None, &draft)
-            .map_err(|error| Error::bad_file(path, format!("cannot be written: {error}")))?;
-        fs::File::open(&draft)
-            .and_then(|file| crate::disk::put_in_place(&file, &draft, path))
-            .map_err(Error::disk("write", path))
-    }
-}
-
-/// What is assumed where a rate for SGD is needed, and only Adam's is known.
-const USUAL_SGD_RATE: f32 = 0.1;
-const FLOATS: [Dtype; 4] = [Dtype::F64, Dtype::F32, Dtype::BF16, Dtype::F16];
-
-fn parse<'a>(path: &Path, bytes: &'a [u8]) -> Result<SafeTensors<'a>> {
-    let parsed = SafeTensors::deserialize(bytes);
-    parsed.map_err(|error| Error::bad_file(path, format!("not a safetensors file: {error}")))
-}
-
-/// A tensor on its way into a file.
-struct Stored<'a>(Dtype, Vec<usize>, &'a [u8]);
-
-impl safetensors::View for Stored<'_> {
-    fn dtype(&self) -> Dtype {
-        self.0
-    }
-
-    fn shape(&self) -> &[usize] {
-        &self.1
-    }
-
-    fn data(&self) -> Cow<'_, [u8]> {
-        self.2.into()
-    }
-
-    fn data_len(&self) -> usize {
-        self.2.len()
-    }
 }
 
 #[cfg(test)]
@@ -284,15 +163,5 @@ mod tests {
             "d [4] is here, but not in the run",
         ];
         assert_eq!(found, expected);
-    }
-
-    #[test]
-    fn an_export_has_the_trained_tensors_and_the_rest_as_they_were() {
-        let folder = tempfile::tempdir().unwrap();
-        let (start, export) = (folder.path().join("start"), folder.path().join("export"));
-        let whole = architecture(&[("frozen", &[1]), ("trained", &[1, 2])]);
-        whole.write(&[1.0, 2.0, 3.0], &[], &start).unwrap();
-        architecture(&[("trained", &[1, 2])]).write(&[4.0, 5.0], &[start], &export).unwrap();
-        assert_eq!(Architecture::load(&export).unwrap(), (whole, vec![1.0, 4.0, 5.0]));
     }
 }

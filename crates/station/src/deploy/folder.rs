@@ -13,10 +13,10 @@ use crate::disk::{self, create_folder};
 use crate::monitor::Monitoring;
 use crate::{Config, Error, Identity, Result, Station, prepare_state};
 
-/// After the close, time for a station that was between parents to find one.
-const SHORTEST_FAREWELL: Duration = Duration::from_secs(3);
-/// Time for a child on a slow link to finish fetching a large model.
-const LONGEST_FAREWELL: Duration = Duration::from_secs(3600);
+/// A station stays at least this long after the close, so that one that was between parents can attach.
+const SHORTEST_LINGER: Duration = Duration::from_secs(3);
+/// It stays at most this long, so that a child on a slow link can finish fetching a large model.
+const LONGEST_LINGER: Duration = Duration::from_secs(3600);
 
 /// `station.toml`: the settings that concern this station alone.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -76,7 +76,8 @@ impl Folder {
         if !disk::exists(&folder.state(), File::Outbox) {
             prepare_state(&folder.state(), folder.genesis(), folder.id)?;
         }
-        // This comes last. From here on, an empty state folder means a lost disk.
+        // This comes last, because it marks the folder as joined. From then on the state is never
+        // prepared again, and an empty state folder is taken for a lost disk.
         folder.invitation.save(path)?;
         Ok(folder)
     }
@@ -151,7 +152,7 @@ impl Folder {
 
     /// Writes `weights` as safetensors. Beside them go the buffers that this station's trainer has
     /// saved, and the first weights' other tensors.
-    pub fn write_model(&self, weights: &[f32], to: &Path) -> Result<()> {
+    fn write_model(&self, weights: &[f32], to: &Path) -> Result<()> {
         let mut rest =
             vec![self.path.join("buffers.safetensors"), Invitation::weights_in(&self.path)];
         rest.retain(|path| path.exists());
@@ -168,8 +169,8 @@ impl Folder {
         let path = self.path.join("model.safetensors");
         self.write_model(&station.sealed_model()?.ok_or(Error::NoModel)?.1, &path)?;
         let began = Instant::now();
-        while !is_interrupted() && began.elapsed() < LONGEST_FAREWELL {
-            if began.elapsed() > SHORTEST_FAREWELL && station.status()?.node.children == 0 {
+        while !is_interrupted() && began.elapsed() < LONGEST_LINGER {
+            if began.elapsed() > SHORTEST_LINGER && station.status()?.node.children == 0 {
                 break;
             }
             std::thread::sleep(Duration::from_millis(50));

@@ -9,6 +9,7 @@ mod card;
 mod folder;
 mod invitation;
 mod operator;
+mod weights;
 
 pub use architecture::{Architecture, Rate, Tensor};
 pub use card::Card;

@@ -54,15 +54,15 @@ impl Briefing {
 
 /// From the lab.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Order {
+pub enum Request {
     /// Start or stop taking steps.
     Train(bool),
     /// Start, change or end an attack.
     Attack(Option<Attack>),
-    /// Answer with your standing, and this number.
-    Report(u64),
+    /// Answer with your readiness. The number comes back too, so that a late answer can be ignored.
+    Readiness(u64),
     /// Answer with your sealed model, and this number.
-    Sample(u64),
+    Model(u64),
     /// Export your sealed model, and answer when that is done.
     Export,
     /// Stop cleanly.
@@ -72,15 +72,15 @@ pub enum Order {
 /// To the lab.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Reply {
-    Report(u64, Standing),
+    Readiness(u64, Readiness),
     /// A station with a fragment behind has no model.
-    Sample(u64, Option<Vec<f32>>),
+    Model(u64, Option<Vec<f32>>),
     Exported,
 }
 
 /// What the lab needs to know to start a run, and to end it.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Standing {
+pub struct Readiness {
     pub round: Round,
     /// It has the whole model, and a path to the leader.
     pub joined: bool,

@@ -18,7 +18,7 @@ use rustix::process::{
     waitid,
 };
 
-use crate::control::{Briefing, Order, Reply, receive, send};
+use crate::control::{Briefing, Reply, Request, receive, send};
 use crate::folder::Folder;
 use crate::panel::{Panel, Row};
 use crate::scenario::Draw;
@@ -55,7 +55,7 @@ impl Drop for Process {
 }
 
 /// Something heard from a station's process.
-pub enum News {
+pub enum ProcessEvent {
     Reply(usize, Reply),
     /// The process ended, and the lab did not kill it.
     Ended {
@@ -64,7 +64,7 @@ pub enum News {
     },
 }
 
-/// A station, its process's id, and a reply or the end of them.
+/// A station, its process's id, and a reply. There is none when the process has closed its socket.
 type Heard = (usize, u32, Option<Reply>);
 
 /// Every station's process. Dropping this kills them.
@@ -119,11 +119,11 @@ impl Cluster {
         let process = self.spawn(station).with_context(|| {
             format!("cannot start station {station}; raise `ulimit -u`, or lower `stations.count`")
         })?;
-        // A process that dies at once is reported through `news`, with its reason.
+        // A process that dies at once is reported through `next_event`, with its reason.
         let _ = send(&process.socket, &self.briefing);
         self.processes[station] = Some(process);
         if self.training {
-            self.order(station, &Order::Train(true));
+            self.request(station, &Request::Train(true));
         }
         Ok(())
     }
@@ -190,34 +190,35 @@ impl Cluster {
         result
     }
 
-    /// Gives an order to a station, if it is up.
-    pub fn order(&self, station: usize, order: &Order) {
+    /// Sends a request to a station, if it is up.
+    pub fn request(&self, station: usize, request: &Request) {
         if let Some(process) = &self.processes[station] {
-            let _ = send(&process.socket, order);
+            let _ = send(&process.socket, request);
         }
     }
 
     /// Starts or stops every trainer, and those of stations that start later.
     pub fn set_training(&mut self, training: bool) {
         self.training = training;
-        (0..self.processes.len()).for_each(|station| self.order(station, &Order::Train(training)));
+        (0..self.processes.len())
+            .for_each(|station| self.request(station, &Request::Train(training)));
     }
 
     /// Waits a while for a station to say something.
-    pub fn news(&mut self, wait: Duration) -> Option<News> {
+    pub fn next_event(&mut self, wait: Duration) -> Option<ProcessEvent> {
         let (station, pid, reply) = self.heard.1.recv_timeout(wait).ok()?;
         self.processes[station].as_ref().filter(|process| process.child.id() == pid)?;
         if let Some(reply) = reply {
-            return Some(News::Reply(station, reply));
+            return Some(ProcessEvent::Reply(station, reply));
         }
         self.spent[station] = self.usage(station);
         let status = self.processes[station].as_mut()?.child.wait().ok()?;
         self.forget(station);
         let log = fs::read_to_string(self.folder().log(station)).unwrap_or_default();
-        let mut last_words: Vec<_> = log.lines().rev().take(3).collect();
-        last_words.reverse();
-        let why = format!("station {station} ended by itself ({status}): {}", last_words.join(" "));
-        Some(News::Ended { clean: status.success(), why })
+        let mut last_lines: Vec<_> = log.lines().rev().take(3).collect();
+        last_lines.reverse();
+        let why = format!("station {station} ended by itself ({status}): {}", last_lines.join(" "));
+        Some(ProcessEvent::Ended { clean: status.success(), why })
     }
 
     /// What the station has used so far, over all of its starts.

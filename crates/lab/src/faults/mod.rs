@@ -15,7 +15,7 @@ use anyhow::{Context, Result};
 
 use crate::clock::now_us;
 use crate::cluster::Cluster;
-use crate::control::Order;
+use crate::control::Request;
 use crate::folder::copy_folder;
 use crate::scenario::{Draw, Fault, Kind};
 use script::Cue;
@@ -204,7 +204,7 @@ impl Injector {
                 cluster.start(station)?;
             }
             let attack = holding(station).filter_map(|(_, fault)| fault.attack).next_back();
-            cluster.order(station, &Order::Attack(attack));
+            cluster.request(station, &Request::Attack(attack));
             cluster.set_paused(station, holding(station).any(|(_, f)| f.kind == Kind::Pause));
         }
         Ok(())

@@ -4,7 +4,7 @@ use std::sync::mpsc::{SyncSender, sync_channel};
 use std::thread::{Scope, ScopedJoinHandle};
 
 use crate::cluster::Cluster;
-use crate::control::Order;
+use crate::control::Request;
 use crate::stats::Spread;
 use crate::workload::Workload;
 
@@ -62,7 +62,7 @@ impl<'scope> Sampler<'scope> {
         running.sort_by_cached_key(|station| cluster.rows()[*station].round.get());
         for station in running.iter().skip(running.len().saturating_sub(SAMPLED) / 2).take(SAMPLED)
         {
-            cluster.order(*station, &Order::Sample(self.number));
+            cluster.request(*station, &Request::Model(self.number));
             self.awaited += 1;
         }
     }

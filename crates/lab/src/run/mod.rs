@@ -11,8 +11,8 @@ use anyhow::{Result, bail};
 use indicatif::{ProgressBar, ProgressStyle};
 
 use crate::clock::now_us;
-use crate::cluster::{Cluster, News, Usage};
-use crate::control::{Order, Reply, Standing};
+use crate::cluster::{Cluster, ProcessEvent, Usage};
+use crate::control::{Readiness, Reply, Request};
 use crate::faults::{Episode, Injector, Tree};
 use crate::founding::Founding;
 use crate::scenario::Scenario;
@@ -62,7 +62,7 @@ struct Run<'a> {
     /// When training began.
     go: Option<Instant>,
     polls: u64,
-    standings: BTreeMap<usize, Standing>,
+    readiness: BTreeMap<usize, Readiness>,
     exported: Vec<usize>,
     seen: Observed,
     bar: ProgressBar,
@@ -82,7 +82,7 @@ pub fn conduct(scenario: &Scenario, founding: &Founding) -> Result<Observed> {
             sampler: Sampler::new(scope, &founding.workload),
             go: None,
             polls: 0,
-            standings: BTreeMap::new(),
+            readiness: BTreeMap::new(),
             exported: Vec::new(),
             seen: Observed { watch: Watch::new(founding.draws.len()), ..Observed::default() },
             bar: progress_bar(scenario),
@@ -116,14 +116,17 @@ impl Run<'_> {
         let deadline = Instant::now() + limit;
         while !done(self) && Instant::now() < deadline {
             self.interrupts.check()?;
-            match self.cluster.news(TICK.min(deadline.saturating_duration_since(Instant::now()))) {
-                Some(News::Reply(station, reply)) => self.take(station, reply),
-                Some(News::Ended { why, .. }) if self.go.is_none() => bail!(why),
-                Some(News::Ended { clean: false, why }) => {
+            match self
+                .cluster
+                .next_event(TICK.min(deadline.saturating_duration_since(Instant::now())))
+            {
+                Some(ProcessEvent::Reply(station, reply)) => self.take(station, reply),
+                Some(ProcessEvent::Ended { why, .. }) if self.go.is_none() => bail!(why),
+                Some(ProcessEvent::Ended { clean: false, why }) => {
                     self.bar.println(&why);
                     self.seen.failures.push(why);
                 }
-                Some(News::Ended { clean: true, .. }) | None => {}
+                Some(ProcessEvent::Ended { clean: true, .. }) | None => {}
             }
         }
         Ok(())
@@ -131,24 +134,26 @@ impl Run<'_> {
 
     fn take(&mut self, station: usize, reply: Reply) {
         match reply {
-            Reply::Report(number, standing) if number == self.polls => {
-                self.standings.insert(station, standing);
+            Reply::Readiness(number, readiness) if number == self.polls => {
+                self.readiness.insert(station, readiness);
             }
-            Reply::Report(..) => {}
-            Reply::Sample(number, weights) => self.sampler.take(self.elapsed_s(), number, weights),
+            Reply::Readiness(..) => {}
+            Reply::Model(number, weights) => self.sampler.take(self.elapsed_s(), number, weights),
             Reply::Exported => self.exported.push(station),
         }
     }
 
-    /// Asks every running station for its standing, and counts those for which `good` does not hold.
-    fn poll(&mut self, good: impl Fn(&Standing) -> bool) -> Result<usize> {
+    /// Asks every running station for its readiness, and counts those for which `good` does not hold.
+    fn poll(&mut self, good: impl Fn(&Readiness) -> bool) -> Result<usize> {
         self.listen(POLL, |_| false)?;
         self.polls += 1;
-        self.standings.clear();
+        self.readiness.clear();
         let asked = self.cluster.running();
-        asked.iter().for_each(|station| self.cluster.order(*station, &Order::Report(self.polls)));
-        self.listen(ANSWER_LIMIT / 4, |run| run.standings.len() == asked.len())?;
-        Ok(asked.len() - self.standings.values().filter(|standing| good(standing)).count())
+        asked
+            .iter()
+            .for_each(|station| self.cluster.request(*station, &Request::Readiness(self.polls)));
+        self.listen(ANSWER_LIMIT / 4, |run| run.readiness.len() == asked.len())?;
+        Ok(asked.len() - self.readiness.values().filter(|readiness| good(readiness)).count())
     }
 
     fn await_tree(&mut self) -> Result<()> {
@@ -157,7 +162,7 @@ impl Run<'_> {
         let council = &self.founding.briefing.genesis.council;
         let can_form = council.iter().all(|member| self.cluster.is_up(member.index()));
         loop {
-            let missing = self.poll(|standing| standing.joined || !can_form)?;
+            let missing = self.poll(|readiness| readiness.joined || !can_form)?;
             self.bar.set_message(format!("starting: {missing} stations to go"));
             if missing == 0 {
                 return Ok(());
@@ -222,14 +227,15 @@ impl Run<'_> {
             self.seen.warnings.push(format!("a {kind} fault never found its target, {target}"));
         }
         let sweep = u64::from(self.founding.briefing.genesis.settings.layout.fragments);
+        // The round at which all were first seen drained, and the updates accepted by then.
         let mut quiet = None;
         while !self.seen.drained && Instant::now() < deadline {
             self.faults.advance(self.elapsed_s(), &mut self.cluster)?;
             self.sampler.advance(self.elapsed_s(), &self.cluster);
-            let busy = self.poll(|standing| standing.drained)?;
+            let busy = self.poll(|readiness| readiness.drained)?;
             self.bar.set_message(format!("draining: {busy} stations to go"));
-            let accepted: u64 = self.standings.values().map(|standing| standing.accepted).sum();
-            let rounds = self.standings.values().map(|standing| standing.round.0);
+            let accepted: u64 = self.readiness.values().map(|readiness| readiness.accepted).sum();
+            let rounds = self.readiness.values().map(|readiness| readiness.round.0);
             match quiet.filter(|(_, before)| busy == 0 && accepted == *before) {
                 Some((round, _)) => {
                     self.seen.drained = rounds.min().is_none_or(|r| r > round + sweep)
@@ -251,9 +257,9 @@ impl Run<'_> {
         self.bar.set_message("stopping");
         self.seen.live = stations.clone().map(|station| self.cluster.is_up(station)).collect();
         self.seen.usage = stations.map(|station| self.cluster.usage(station)).collect();
-        live.iter().for_each(|station| self.cluster.order(*station, &Order::Export));
+        live.iter().for_each(|station| self.cluster.request(*station, &Request::Export));
         self.listen(ANSWER_LIMIT, |run| run.exported.len() == live.len())?;
-        live.iter().for_each(|station| self.cluster.order(*station, &Order::Stop));
+        live.iter().for_each(|station| self.cluster.request(*station, &Request::Stop));
         self.listen(ANSWER_LIMIT, |run| live.iter().all(|s| !run.cluster.is_up(*s)))?;
         let hung = self.cluster.running();
         self.seen.failures.extend(hung.iter().map(|station| format!("station {station} hung")));

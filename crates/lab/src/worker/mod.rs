@@ -16,7 +16,7 @@ use relaywood_station::monitor::Monitoring;
 use relaywood_station::{Config, Identity, Station};
 use rustix::process::{Signal, set_parent_process_death_signal, setsid};
 
-use crate::control::{Briefing, Order, Reply, Standing, receive, send};
+use crate::control::{Briefing, Readiness, Reply, Request, receive, send};
 use crate::network::Network;
 use crate::panel::{Panel, Row};
 use hostile::{Attacker, Switch};
@@ -46,23 +46,25 @@ pub fn run_station(me: usize) -> Result<()> {
     loop {
         ensure!(!trainer.is_finished(), "the trainer has stopped");
         match receive(&lab)? {
-            Order::Train(on) => {
+            Request::Train(on) => {
                 training.store(on, Ordering::Relaxed);
                 thread::Thread::unpark(trainer.thread());
             }
-            Order::Attack(kind) => attack.set(kind),
-            Order::Report(number) => send(&lab, &Reply::Report(number, standing(&station)?))?,
-            Order::Sample(number) => {
-                let weights = station.sealed_model()?.map(|(_, weights)| weights);
-                send(&lab, &Reply::Sample(number, weights))?;
+            Request::Attack(kind) => attack.set(kind),
+            Request::Readiness(number) => {
+                send(&lab, &Reply::Readiness(number, readiness(&station)?))?
             }
-            Order::Export => {
+            Request::Model(number) => {
+                let weights = station.sealed_model()?.map(|(_, weights)| weights);
+                send(&lab, &Reply::Model(number, weights))?;
+            }
+            Request::Export => {
                 if let Some((_, weights)) = station.sealed_model()? {
                     briefing.export(&weights, me)?;
                 }
                 send(&lab, &Reply::Exported)?;
             }
-            Order::Stop => return Ok(station.stop()?),
+            Request::Stop => return Ok(station.stop()?),
         }
     }
 }
@@ -106,10 +108,10 @@ fn show(event: &Event, row: &Row) {
     }
 }
 
-fn standing(station: &Station) -> Result<Standing> {
+fn readiness(station: &Station) -> Result<Readiness> {
     let status = station.status()?;
     let node = status.node;
-    Ok(Standing {
+    Ok(Readiness {
         round: node.round,
         joined: node.rooted && node.whole,
         drained: node.whole && node.waiting == 0 && node.at_rest,

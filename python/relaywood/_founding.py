@@ -36,8 +36,8 @@ def found_locally(
     with ExitStack() as stack:
         start = Path(stack.enter_context(tempfile.TemporaryDirectory())) / "start.safetensors"
         save(model, optimizer, start)
-        doors = [
+        ports = [
             stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(stations)
         ]
-        places = [(f"127.0.0.1:{door.getsockname()[1]}", LOOPBACK_MBIT) for door in doors]
+        places = [(f"127.0.0.1:{port.getsockname()[1]}", LOOPBACK_MBIT) for port in ports]
         return _native.found_locally(Path(folder), start, places, planned_s, None)

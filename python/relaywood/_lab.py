@@ -1,14 +1,14 @@
 """Runs a training script as the stations of `relaywood lab run`.
 
-The lab starts one host, which imports torch and then
-forks a copy of the script for each connection. The lab's own processes hold the stations, so
-that its faults and attacks apply unchanged, and a copy only takes gradients or scores models.
+The lab starts one host, which imports torch and then forks a copy of the script for each
+connection. The lab's own processes hold the stations, so that its faults and attacks apply
+unchanged. A copy is either a station's trainer, which only takes gradients, or the one scorer.
 
 Every message is a little-endian u32 that gives its length, and then that many bytes:
 
-- From the lab, first: JSON with `rank`, `stations`, `seed` and, for the judge, `start`.
+- From the lab, first: JSON with `rank`, `stations`, `seed` and, for the scorer, `start`.
 - To a trainer: the weights as f32. It answers with its loss, its number of rows and its gradient.
-- The judge writes the model to `start`, and sends an empty message. It then answers weights with
+- The scorer writes the model to `start`, and sends an empty message. It then answers weights with
   their score, NaN if the script has no `score` function.
 """
 
@@ -38,15 +38,15 @@ from ._news import Receipt, Status
 
 @dataclass
 class Connection:
-    """This copy's line to the lab."""
+    """This copy's connection to the lab."""
 
-    line: socket.socket
-    #: Where to write the model, if this copy is the judge.
+    channel: socket.socket
+    #: Where to write the model, if this copy is the scorer.
     start: str | None = None
 
     def send(self, message: bytes) -> None:
         try:
-            self.line.sendall(struct.pack("<I", len(message)) + message)
+            self.channel.sendall(struct.pack("<I", len(message)) + message)
         except ConnectionError:
             _die()
 
@@ -58,7 +58,7 @@ class Connection:
         unread = memoryview(message)
         while unread:
             try:
-                unread = unread[self.line.recv_into(unread) or _die() :]
+                unread = unread[self.channel.recv_into(unread) or _die() :]
             except ConnectionError:
                 _die()
         return message
@@ -121,7 +121,7 @@ class Station:
 
 
 def join(lab: Connection, model: Model) -> Station:
-    """Takes this copy's place in the lab. The judge never returns to its script."""
+    """Takes this copy's place in the lab. The scorer never returns to its script."""
     if lab.start is None:
         return Station(lab, model)
     model.save(lab.start)
@@ -134,9 +134,9 @@ def join(lab: Connection, model: Model) -> Station:
             lab.send(struct.pack("<f", float(score(model.module))))
 
 
-def _run_copy(line: socket.socket, command: list[str]) -> None:
+def _run_copy(channel: socket.socket, command: list[str]) -> None:
     global connection
-    connection = Connection(line)
+    connection = Connection(channel)
     briefing = json.loads(connection.receive())
     connection.start = briefing["start"]
     os.environ.update(RANK=str(briefing["rank"]), WORLD_SIZE=str(briefing["stations"]))
@@ -154,14 +154,14 @@ def host(address: str, command: list[str]) -> None:
     """Forks a copy of the script for each connection, until the lab closes standard input."""
     # Building the first optimizer imports a good deal more of torch. Do that once, for all.
     torch.optim.SGD([torch.zeros(1, requires_grad=True)])
-    door = socket.socket(socket.AF_UNIX)
-    door.bind(address)
-    door.listen(1024)
+    listener = socket.socket(socket.AF_UNIX)
+    listener.bind(address)
+    listener.listen(1024)
     signal.signal(signal.SIGCHLD, signal.SIG_IGN)
-    while door in select.select([door, sys.stdin], [], [])[0]:
-        line, _ = door.accept()
+    while listener in select.select([listener, sys.stdin], [], [])[0]:
+        channel, _ = listener.accept()
         if os.fork() == 0:
-            door.close()
+            listener.close()
             signal.signal(signal.SIGCHLD, signal.SIG_DFL)
-            return _run_copy(line, command)
-        line.close()
+            return _run_copy(channel, command)
+        channel.close()

@@ -9,7 +9,7 @@ use relaywood_station::{Identity, prepare_state};
 use relaywood_task::{Synthetic, Task};
 
 use crate::control::{Briefing, Shape};
-use crate::faults::Script;
+use crate::faults::Timetable;
 use crate::folder::Folder;
 use crate::network::Addresses;
 use crate::scenario::{Draw, Scenario};
@@ -24,7 +24,7 @@ pub struct Founding {
     pub briefing: Briefing,
     pub workload: Workload,
     pub draws: Vec<Draw>,
-    pub script: Script,
+    pub timetable: Timetable,
     /// These keep other labs off the run's addresses and out of its folder.
     _leases: (TcpListener, std::fs::File),
 }
@@ -69,14 +69,14 @@ impl Founding {
             let present = |id: StationId| !absent.contains(&id.index());
             Genesis::new(scenario.name.clone(), settings.clone(), roster.clone(), &weights, present)
         };
-        let script = Script::new(scenario, &draws, &found(&[]));
-        let genesis = Some(found(&script.late_joiners())).filter(|run| !run.council.is_empty());
+        let timetable = Timetable::new(scenario, &draws, &found(&[]));
+        let genesis = Some(found(&timetable.late_joiners())).filter(|run| !run.council.is_empty());
         let genesis = Arc::new(genesis.unwrap_or_else(|| found(&[])));
         prepare_disks(&folder, &genesis, &identities)?;
 
         let monitors = match options.monitors.iter().find(|station| **station >= draws.len()) {
             Some(station) => bail!("`--monitor {station}` is beyond the scenario's stations"),
-            None if options.monitors.is_empty() => vec![script.safest_station(&genesis)],
+            None if options.monitors.is_empty() => vec![timetable.safest_station(&genesis)],
             None => options.monitors.clone(),
         };
 
@@ -93,7 +93,7 @@ impl Founding {
             with_heard: options.with_heard,
             monitors,
         };
-        Ok(Founding { briefing, workload, draws, script, _leases: (lease, claim) })
+        Ok(Founding { briefing, workload, draws, timetable, _leases: (lease, claim) })
     }
 }
 

@@ -18,32 +18,37 @@ use relaywood_station::deploy::Architecture;
 use tempfile::TempDir;
 
 use crate::folder::Folder;
-use crate::scenario::Program;
+use crate::scenario::Script;
 
 const HOST: &str = "import sys, relaywood._lab as lab; lab.host(sys.argv[1], sys.argv[2:])";
 
 /// A connection to one copy of the script.
-pub struct Line(UnixStream);
+pub struct Connection(UnixStream);
 
-impl Line {
-    /// Starts a copy. It is the judge if it is given a `start` at which to write the model.
+impl Connection {
+    /// Starts a copy. It is the scorer if it is given a `start` at which to write the model.
     fn open(
-        door: &Path,
+        socket: &Path,
         [rank, stations]: [usize; 2],
         seed: u64,
         start: Option<&Path>,
-    ) -> Result<Line> {
-        let mut line = Line(UnixStream::connect(door)?);
+    ) -> Result<Connection> {
+        let mut connection = Connection(UnixStream::connect(socket)?);
         let briefing =
             serde_json::json!({ "rank": rank, "stations": stations, "seed": seed, "start": start });
-        line.send(briefing.to_string().as_bytes()).map(|()| line)
+        connection.send(briefing.to_string().as_bytes()).map(|()| connection)
     }
 
     /// Starts the trainer of a station, and checks that it has the run's model.
-    pub fn trainer(door: &Path, place: [usize; 2], seed: u64, run: &Architecture) -> Result<Line> {
-        let mut line = Line::open(door, place, seed, None)?;
-        run.check(&serde_json::from_slice(&line.receive()?)?)?;
-        Ok(line)
+    pub fn trainer(
+        socket: &Path,
+        place: [usize; 2],
+        seed: u64,
+        run: &Architecture,
+    ) -> Result<Connection> {
+        let mut connection = Connection::open(socket, place, seed, None)?;
+        run.check(&serde_json::from_slice(&connection.receive()?)?)?;
+        Ok(connection)
     }
 
     /// Has the script take a gradient. Gives its loss and its number of rows, unless it has ended.
@@ -77,7 +82,7 @@ const FAILED: &str = "the script has failed; see script.log in the output folder
 
 /// The host process, and the copy that scores models.
 pub struct Host {
-    judge: Mutex<Line>,
+    scorer: Mutex<Connection>,
     /// The host ends when its standard input closes.
     _process: Child,
     /// Only this user may enter it.
@@ -86,47 +91,47 @@ pub struct Host {
 
 impl Host {
     /// Starts the host, and has the script write its model to the run's folder.
-    pub fn start(program: &Program, folder: &Folder, stations: usize, seed: u64) -> Result<Host> {
+    pub fn start(script: &Script, folder: &Folder, stations: usize, seed: u64) -> Result<Host> {
         let private = std::os::unix::fs::PermissionsExt::from_mode(0o700);
         let home = tempfile::Builder::new().permissions(private).tempdir()?;
-        let (door, log) = (home.path().join("door"), folder.file("script.log"));
-        let mut process = spawn(program, &door, File::create(&log)?)?;
-        let last_words = || std::fs::read_to_string(&log).unwrap_or_default();
+        let (socket, log) = (home.path().join("socket"), folder.file("script.log"));
+        let mut process = spawn(script, &socket, File::create(&log)?)?;
+        let log_text = || std::fs::read_to_string(&log).unwrap_or_default();
         let start = std::path::absolute(folder.initial())?;
         // An earlier run's model must not pass for this script's.
         let _ = std::fs::remove_file(&start);
-        let mut judge = loop {
-            if let Ok(judge) = Line::open(&door, [0, stations], seed, Some(&start)) {
-                break judge;
+        let mut scorer = loop {
+            if let Ok(scorer) = Connection::open(&socket, [0, stations], seed, Some(&start)) {
+                break scorer;
             } else if process.try_wait()?.is_some() {
-                bail!("`{}` needs `pip install .` of Relaywood:\n{}", program.python, last_words());
+                bail!("`{}` needs `pip install .` of Relaywood:\n{}", script.python, log_text());
             }
             std::thread::sleep(Duration::from_millis(50));
         };
-        if judge.receive().is_err() || !start.exists() {
-            bail!("the script ended before it made a `relaywood.Optimizer`:\n{}", last_words());
+        if scorer.receive().is_err() || !start.exists() {
+            bail!("the script ended before it made a `relaywood.Optimizer`:\n{}", log_text());
         }
-        Ok(Host { judge: Mutex::new(judge), _process: process, home })
+        Ok(Host { scorer: Mutex::new(scorer), _process: process, home })
     }
 
     /// Where stations connect.
-    pub fn door(&self) -> PathBuf {
-        self.home.path().join("door")
+    pub fn socket(&self) -> PathBuf {
+        self.home.path().join("socket")
     }
 
     /// What the script's `score` function makes of a model. Zero if it has none.
     pub fn score(&self, weights: &[f32]) -> Result<f32> {
-        let mut judge = self.judge.lock().unwrap_or_else(|poisoned| poisoned.into_inner());
-        Ok(judge.ask(weights)?.first().copied().filter(|score| score.is_finite()).unwrap_or(0.0))
+        let mut scorer = self.scorer.lock().unwrap_or_else(|poisoned| poisoned.into_inner());
+        Ok(scorer.ask(weights)?.first().copied().filter(|score| score.is_finite()).unwrap_or(0.0))
     }
 }
 
-fn spawn(program: &Program, door: &Path, log: File) -> Result<Child> {
-    Command::new(&program.python)
+fn spawn(script: &Script, socket: &Path, log: File) -> Result<Child> {
+    Command::new(&script.python)
         .args(["-c", HOST])
-        .arg(door)
-        .args(&program.command)
-        .current_dir(Path::new(".").join(&program.folder))
+        .arg(socket)
+        .args(&script.command)
+        .current_dir(Path::new(".").join(&script.folder))
         // Thread pools do not survive a fork, and the stations already share the cores.
         .envs(["OMP_NUM_THREADS", "MKL_NUM_THREADS", "OPENBLAS_NUM_THREADS"].map(|key| (key, "1")))
         .stdin(Stdio::piped())
@@ -134,5 +139,5 @@ fn spawn(program: &Program, door: &Path, log: File) -> Result<Child> {
         .stderr(log)
         .process_group(0)
         .spawn()
-        .with_context(|| format!("cannot run `{}`; set `script.python`", program.python))
+        .with_context(|| format!("cannot run `{}`; set `script.python`", script.python))
 }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::control::{Briefing, Shape};
 use crate::folder::Folder;
 use crate::founding::load_task;
-use crate::python::{Host, Line};
+use crate::python::{Connection, Host};
 use crate::scenario::Scenario;
 
 /// The workload, as the lab itself holds it.
@@ -24,13 +24,13 @@ pub enum Workload {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Assignment {
     BuiltIn { shape: Shape, data: PathBuf, batch: usize },
-    Script { door: PathBuf },
+    Script { socket: PathBuf },
 }
 
 /// Whatever takes a station's gradients.
 pub enum Gradients {
     BuiltIn { mlp: Box<relaywood_task::Trainer>, shard: Dataset },
-    Script(Line),
+    Script(Connection),
 }
 
 impl Workload {
@@ -77,7 +77,7 @@ impl Workload {
                 let (shape, data, batch) = (shape.clone(), data.clone(), scenario.model.batch);
                 Assignment::BuiltIn { shape, data, batch }
             }
-            Workload::Script { host, .. } => Assignment::Script { door: host.door() },
+            Workload::Script { host, .. } => Assignment::Script { socket: host.socket() },
         }
     }
 
@@ -134,10 +134,10 @@ impl Gradients {
                 mlp: Box::new(relaywood_task::Trainer::new(&shape.mlp(), *batch, seed)),
                 shard: Dataset::load(&shard_path(data, me))?,
             },
-            Assignment::Script { door } => {
+            Assignment::Script { socket } => {
                 let (place, run) =
                     ([me, briefing.steps_per_s.len()], Architecture::of(&briefing.genesis));
-                Gradients::Script(Line::trainer(door, place, seed, &run)?)
+                Gradients::Script(Connection::trainer(socket, place, seed, &run)?)
             }
         })
     }
@@ -148,8 +148,8 @@ impl Gradients {
             Gradients::BuiltIn { mlp, shard } => {
                 Some((mlp.gradient(weights, shard, gradient), shard.rows()))
             }
-            Gradients::Script(line) => {
-                line.gradient(weights, gradient)?.map(|[loss, rows]| (loss, rows as usize))
+            Gradients::Script(connection) => {
+                connection.gradient(weights, gradient)?.map(|[loss, rows]| (loss, rows as usize))
             }
         })
     }

@@ -3,7 +3,7 @@
 //! Faults may overlap. So a fault does not act on a station directly: whenever one starts or ends,
 //! each of its targets is put in the state that all the faults now in force call for.
 
-mod script;
+mod timetable;
 mod tree;
 
 use std::collections::VecDeque;
@@ -18,8 +18,8 @@ use crate::cluster::Cluster;
 use crate::control::Request;
 use crate::folder::copy_folder;
 use crate::scenario::{Draw, Fault, Kind};
-use script::Cue;
-pub use script::Script;
+use timetable::PlannedFault;
+pub use timetable::Timetable;
 pub use tree::Tree;
 
 /// The end of an episode that is still going on.
@@ -50,9 +50,9 @@ impl Episode {
     }
 }
 
-/// A cue, and the copies of disks that it will need.
+/// A planned fault, and the copies of disks that it will need.
 struct Pending {
-    cue: Cue,
+    planned: PlannedFault,
     number: usize,
     /// When each station's disk was copied.
     copied_us: Option<Vec<u64>>,
@@ -68,7 +68,11 @@ pub struct Injector {
 
 impl Injector {
     /// Starts every station that is there from the beginning.
-    pub fn launch(script: &Script, draws: &[Draw], cluster: &mut Cluster) -> Result<Injector> {
+    pub fn launch(
+        timetable: &Timetable,
+        draws: &[Draw],
+        cluster: &mut Cluster,
+    ) -> Result<Injector> {
         let link_mbit = draws.iter().map(|draw| draw.link_mbit).collect();
         let mut injector = Injector {
             link_mbit,
@@ -76,12 +80,13 @@ impl Injector {
             episodes: Vec::new(),
             active: Vec::new(),
         };
-        for (number, cue) in script.cues.iter().cloned().enumerate() {
-            if cue.fault.kind == Kind::LateJoin {
-                let (targets, joins_s) = (cue.targets.clone().unwrap_or_default(), cue.fault.at_s);
-                injector.open(cue, targets, Vec::new(), joins_s);
+        for (number, planned) in timetable.faults.iter().cloned().enumerate() {
+            if planned.fault.kind == Kind::LateJoin {
+                let (targets, joins_s) =
+                    (planned.targets.clone().unwrap_or_default(), planned.fault.at_s);
+                injector.open(planned, targets, Vec::new(), joins_s);
             } else {
-                injector.pending.push_back(Pending { cue, number, copied_us: None });
+                injector.pending.push_back(Pending { planned, number, copied_us: None });
             }
         }
         injector.reconcile(&Vec::from_iter(0..draws.len()), cluster)?;
@@ -97,18 +102,19 @@ impl Injector {
     pub fn advance(&mut self, elapsed_s: f64, cluster: &mut Cluster) -> Result<()> {
         self.end_where(cluster, |_, ends_s| ends_s <= elapsed_s)?;
         for pending in self.pending.iter_mut().filter(|pending| pending.copied_us.is_none()) {
-            let fault = &pending.cue.fault;
+            let fault = &pending.planned.fault;
             if fault.age_s.is_some_and(|age_s| fault.at_s - age_s <= elapsed_s) {
                 pending.copy_disks(cluster)?;
             }
         }
         let mut next = 0;
-        while let Some(Pending { cue, .. }) =
-            self.pending.get(next).filter(|pending| pending.cue.fault.at_s <= elapsed_s)
+        while let Some(Pending { planned, .. }) =
+            self.pending.get(next).filter(|pending| pending.planned.fault.at_s <= elapsed_s)
         {
             // A fault that needs the tree waits until there is a leader.
             let tree = Tree::observe(cluster);
-            let targets = cue.targets.clone().or_else(|| tree.as_ref()?.resolve(&cue.fault.target));
+            let targets =
+                planned.targets.clone().or_else(|| tree.as_ref()?.resolve(&planned.fault.target));
             match targets.and_then(|targets| Some((self.pending.remove(next)?, targets))) {
                 Some((pending, targets)) => {
                     self.begin(pending, targets, tree, elapsed_s, cluster)?
@@ -121,22 +127,28 @@ impl Injector {
 
     /// Training is over. Partitions, pauses and attacks end, and stations that were to come back do
     /// so now. Gives the faults that never found a target.
-    pub fn calm_down(&mut self, cluster: &mut Cluster) -> Result<Vec<Fault>> {
+    pub fn end_with_training(&mut self, cluster: &mut Cluster) -> Result<Vec<Fault>> {
         self.end_where(cluster, |fault, ends_s| match fault.kind {
             Kind::Partition | Kind::Pause | Kind::Hostile => true,
             Kind::Kill | Kind::Wipe | Kind::Rollback | Kind::LateJoin => ends_s.is_finite(),
             Kind::SlowLink => false,
         })?;
-        let missed = self.pending.drain(..).filter(|pending| !pending.cue.is_churn);
-        Ok(missed.map(|pending| pending.cue.fault).collect())
+        let missed = self.pending.drain(..).filter(|pending| !pending.planned.is_churn);
+        Ok(missed.map(|pending| pending.planned.fault).collect())
     }
 
     pub fn into_episodes(self) -> Vec<Episode> {
         self.episodes
     }
 
-    fn open(&mut self, cue: Cue, targets: Vec<usize>, cut_off: Vec<usize>, ends_s: f64) -> usize {
-        let Cue { fault, is_churn, .. } = cue;
+    fn open(
+        &mut self,
+        planned: PlannedFault,
+        targets: Vec<usize>,
+        cut_off: Vec<usize>,
+        ends_s: f64,
+    ) -> usize {
+        let PlannedFault { fault, is_churn, .. } = planned;
         let (start_us, end_us, erased_us) = (now_us(), OPEN, Vec::new());
         let episode = Episode { fault, is_churn, targets, cut_off, start_us, end_us, erased_us };
         self.active.push((self.episodes.len(), ends_s));
@@ -153,10 +165,10 @@ impl Injector {
         cluster: &mut Cluster,
     ) -> Result<()> {
         let cut_off = tree.map(|tree| tree.behind(&targets)).unwrap_or_default();
-        let ends_s = elapsed_s + pending.cue.fault.for_s.unwrap_or(f64::INFINITY);
-        let index = self.open(pending.cue.clone(), targets.clone(), cut_off, ends_s);
+        let ends_s = elapsed_s + pending.planned.fault.for_s.unwrap_or(f64::INFINITY);
+        let index = self.open(pending.planned.clone(), targets.clone(), cut_off, ends_s);
         self.reconcile(&targets, cluster)?;
-        if matches!(pending.cue.fault.kind, Kind::Wipe | Kind::Rollback) {
+        if matches!(pending.planned.fault.kind, Kind::Wipe | Kind::Rollback) {
             self.episodes[index].erased_us = pending.replace_disks(&targets, cluster)?;
         }
         Ok(())
@@ -218,7 +230,7 @@ impl Pending {
 
     /// The targets, or everyone if they are not known yet.
     fn candidates(&self, cluster: &Cluster) -> Vec<usize> {
-        self.cue.targets.clone().unwrap_or_else(|| (0..cluster.rows().len()).collect())
+        self.planned.targets.clone().unwrap_or_else(|| (0..cluster.rows().len()).collect())
     }
 
     fn copy_disks(&mut self, cluster: &Cluster) -> Result<()> {

@@ -66,7 +66,7 @@ impl Transport for Network {
         let socket = TcpSocket::new_v4()?;
         socket.set_reuseaddr(true)?;
         socket.bind(self.addresses.of(self.me))?;
-        Ok(Box::new(Door { listener: socket.listen(1024)?, network: self.clone() }))
+        Ok(Box::new(ShapedListener { listener: socket.listen(1024)?, network: self.clone() }))
     }
 
     fn dial<'a>(&'a self, peer: StationId, _address: &'a str) -> Pending<'a, Box<dyn Stream>> {
@@ -74,12 +74,12 @@ impl Transport for Network {
     }
 }
 
-struct Door {
+struct ShapedListener {
     listener: TcpListener,
     network: Network,
 }
 
-impl Listener for Door {
+impl Listener for ShapedListener {
     fn accept(&mut self) -> Pending<'_, Box<dyn Stream>> {
         Box::pin(async {
             loop {
@@ -115,7 +115,7 @@ mod tests {
     #[tokio::test]
     async fn two_senders_share_the_receivers_link_and_feel_it() {
         let (stations, _lease) = network(&[8.0, 1000.0, 1000.0]);
-        let mut door = stations[0].listen("").unwrap();
+        let mut listener = stations[0].listen("").unwrap();
         let bytes: Vec<u8> = (0..100_000).map(|i| (i % 251) as u8).collect();
         let start = Instant::now();
         let send = async |from: usize| {
@@ -129,7 +129,7 @@ mod tests {
         assert!(first.max(second) > Duration::from_millis(220), "{first:?} {second:?}");
         for _ in 0..2 {
             let mut received = Vec::new();
-            door.accept().await.unwrap().read_to_end(&mut received).await.unwrap();
+            listener.accept().await.unwrap().read_to_end(&mut received).await.unwrap();
             assert_eq!(received, bytes);
         }
         assert!(start.elapsed() > Duration::from_millis(260));
@@ -138,9 +138,9 @@ mod tests {
     #[tokio::test]
     async fn a_partition_holds_back_bytes_dials_and_even_a_hang_up() {
         let (stations, _lease) = network(&[100.0, 100.0]);
-        let mut door = stations[0].listen("").unwrap();
+        let mut listener = stations[0].listen("").unwrap();
         let mut near = stations[1].connect(0).await.unwrap();
-        let mut far = door.accept().await.unwrap();
+        let mut far = listener.accept().await.unwrap();
         near.write_all(b"in flight").await.unwrap();
         near.flush().await.unwrap();
         let side = &stations[1].panel.rows()[1].side;

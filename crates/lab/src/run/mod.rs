@@ -77,7 +77,7 @@ pub fn conduct(scenario: &Scenario, founding: &Founding) -> Result<Observed> {
         let mut run = Run {
             scenario,
             founding,
-            faults: Injector::launch(&founding.script, &founding.draws, &mut cluster)?,
+            faults: Injector::launch(&founding.timetable, &founding.draws, &mut cluster)?,
             cluster,
             sampler: Sampler::new(scope, &founding.workload),
             go: None,
@@ -222,7 +222,7 @@ impl Run<'_> {
     /// accepted. By then none can be holding work that it has yet to turn into an update.
     fn drain(&mut self) -> Result<()> {
         let deadline = Instant::now() + DRAIN_LIMIT;
-        for fault in self.faults.calm_down(&mut self.cluster)? {
+        for fault in self.faults.end_with_training(&mut self.cluster)? {
             let (kind, target) = (fault.kind, fault.target);
             self.seen.warnings.push(format!("a {kind} fault never found its target, {target}"));
         }

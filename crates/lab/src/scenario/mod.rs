@@ -41,7 +41,7 @@ pub struct Scenario {
     #[serde(default)]
     pub model: Model,
     /// A Python script that takes the place of `data` and `model`.
-    pub script: Option<Program>,
+    pub script: Option<Script>,
     /// Limits on updates.
     #[serde(default)]
     pub limits: Limits,
@@ -118,7 +118,7 @@ pub struct Model {
 /// The `[script]` table.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Program {
+pub struct Script {
     /// The script and its arguments.
     pub command: Vec<String>,
     /// An interpreter that has the `relaywood` package.

@@ -11,7 +11,7 @@ use crate::scenario::{Draw, Fault, Kind, Purpose, Scenario, Target};
 
 /// A fault that is to come.
 #[derive(Clone, Debug)]
-pub struct Cue {
+pub struct PlannedFault {
     pub fault: Fault,
     pub is_churn: bool,
     /// Known beforehand, unless they depend on the running tree.
@@ -20,21 +20,21 @@ pub struct Cue {
 
 /// Every fault that starts while the stations train.
 #[derive(Clone, Debug)]
-pub struct Script {
-    pub cues: Vec<Cue>,
+pub struct Timetable {
+    pub faults: Vec<PlannedFault>,
 }
 
-impl Script {
+impl Timetable {
     /// `genesis` is the run as it would be founded with everyone present. A late-joiner is absent
     /// from the start, so if its target depends on the tree, that run's planned tree decides.
-    pub fn new(scenario: &Scenario, draws: &[Draw], genesis: &Genesis) -> Script {
+    pub fn new(scenario: &Scenario, draws: &[Draw], genesis: &Genesis) -> Timetable {
         let written = scenario.faults.iter().cloned().map(|fault| (fault, false));
         let mut faults: Vec<_> = written.chain(churn(scenario)).enumerate().collect();
         faults.retain(|(_, (f, _))| f.at_s < scenario.duration_s || f.kind == Kind::LateJoin);
         faults.sort_by(|(_, (a, _)), (_, (b, _))| a.at_s.total_cmp(&b.at_s));
 
         let mut busy_until_s = vec![0.0; draws.len()];
-        let cue = |(index, (mut fault, is_churn)): (usize, (Fault, bool))| {
+        let planned = |(index, (mut fault, is_churn)): (usize, (Fault, bool))| {
             if fault.at_s >= scenario.duration_s {
                 // Too late to join at all.
                 fault.at_s = f64::INFINITY;
@@ -61,9 +61,9 @@ impl Script {
                 let until_s = fault.at_s + fault.for_s.unwrap_or(f64::INFINITY);
                 busy_until_s[*station] = until_s.max(busy_until_s[*station]);
             }
-            Cue { fault, is_churn, targets }
+            PlannedFault { fault, is_churn, targets }
         };
-        Script { cues: faults.into_iter().map(cue).collect() }
+        Timetable { faults: faults.into_iter().map(planned).collect() }
     }
 
     /// The station that faults are least likely to strike: one that they seldom name, and a leaf.
@@ -72,7 +72,7 @@ impl Script {
         let plan = Plan::new(&genesis.settings, roster, council, &BTreeSet::new());
         let relays: BTreeSet<_> = roster.iter().filter_map(|(id, _)| plan.parent(id)).collect();
         let risk = |id: &StationId| {
-            let targets = self.cues.iter().flat_map(|cue| cue.targets.iter().flatten());
+            let targets = self.faults.iter().flat_map(|planned| planned.targets.iter().flatten());
             let named = targets.filter(|station| **station == id.index()).count();
             let depth = std::iter::successors(Some(*id), |id| plan.parent(*id)).count();
             (named, relays.contains(id) || council.contains(id), depth)
@@ -82,8 +82,8 @@ impl Script {
 
     /// The stations that are not there at the start.
     pub fn late_joiners(&self) -> Vec<usize> {
-        let late = self.cues.iter().filter(|cue| cue.fault.kind == Kind::LateJoin);
-        late.flat_map(|cue| cue.targets.iter().flatten().copied()).collect()
+        let late = self.faults.iter().filter(|planned| planned.fault.kind == Kind::LateJoin);
+        late.flat_map(|planned| planned.targets.iter().flatten().copied()).collect()
     }
 }
 

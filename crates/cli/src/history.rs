@@ -8,7 +8,7 @@ use clap::Args;
 use relaywood_proto::StationId;
 use relaywood_station::record::{Fact, Reader};
 
-use crate::output::with_columns;
+use crate::output::with_stdout;
 
 #[derive(Args)]
 pub struct History {
@@ -22,7 +22,7 @@ impl History {
         let record = self.folder.join("record");
         ensure!(record.is_dir(), "no station has run in {}", self.folder.display());
         let (mut station, mut damaged) = (StationId(0), false);
-        with_columns(|out| {
+        with_stdout(|out| {
             for line in Reader::open(&record)? {
                 let Ok(line) = line.inspect_err(|error| eprintln!("warning: {error}")) else {
                     damaged = true;

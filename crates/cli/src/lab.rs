@@ -8,6 +8,8 @@ use clap::{Args, Subcommand};
 use relaywood_lab::Options;
 use relaywood_lab::scenario::Scenario;
 
+use crate::output::with_stdout;
+
 #[derive(Subcommand)]
 pub enum Command {
     /// Run a scenario, one process for each station, and check it against the promises
@@ -105,7 +107,9 @@ impl Command {
                 println!("\n{race}\n\nplot: {}", out.join("race.svg").display());
                 return Ok(ExitCode::from(u8::from(!race.passed())));
             }
-            Command::History { dir, station } => relaywood_lab::print_history(&dir, &station)?,
+            Command::History { dir, station } => {
+                with_stdout(|out| relaywood_lab::write_history(out, &dir, &station))?;
+            }
             Command::Station { number } => relaywood_lab::run_station(number)?,
         }
         Ok(ExitCode::SUCCESS)

@@ -13,16 +13,23 @@ pub fn station_folder(folder: &Path, needed: &Path) -> Option<PathBuf> {
     folders.filter(|folder| folder.join(needed).exists()).min()
 }
 
-/// Runs `write` with an output whose tabs become aligned columns. A closed pipe is no error.
-pub fn with_columns(write: impl FnOnce(&mut dyn Write) -> Result<()>) -> Result<()> {
+/// Runs `write` with standard output. A closed pipe, as after `| head`, is no error.
+pub fn with_stdout(write: impl FnOnce(&mut dyn Write) -> Result<()>) -> Result<()> {
     let mut stdout = io::BufWriter::new(io::stdout().lock());
-    let mut out = TabWriter::new(&mut stdout);
-    let written = write(&mut out).and_then(|()| Ok(out.flush()?));
-    let written = written.and_then(|()| Ok(stdout.flush()?));
     let is_closed = |error: &io::Error| error.kind() == io::ErrorKind::BrokenPipe;
-    written.or_else(
-        |error| if error.downcast_ref().is_some_and(is_closed) { Ok(()) } else { Err(error) },
-    )
+    match write(&mut stdout).and_then(|()| Ok(stdout.flush()?)) {
+        Err(error) if error.downcast_ref().is_some_and(is_closed) => Ok(()),
+        written => written,
+    }
+}
+
+/// [`with_stdout`], with tabs turned into aligned columns.
+pub fn with_columns(write: impl FnOnce(&mut dyn Write) -> Result<()>) -> Result<()> {
+    with_stdout(|stdout| {
+        let mut out = TabWriter::new(stdout);
+        write(&mut out)?;
+        Ok(out.flush()?)
+    })
 }
 
 /// A span of time, in the unit that suits it.
@@ -37,7 +44,7 @@ pub fn duration(seconds: f64) -> String {
     }
 }
 
-/// The first few of a list.
+/// The first few of a list, or a dash if it is empty.
 pub fn some(items: &[impl ToString]) -> String {
     const SHOWN: usize = 4;
     let shown = items.iter().take(SHOWN).map(ToString::to_string).collect::<Vec<_>>().join(", ");

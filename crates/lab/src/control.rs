@@ -90,15 +90,22 @@ pub struct Readiness {
     pub accepted: u64,
 }
 
-pub fn send(mut socket: &UnixStream, value: &impl Serialize) -> io::Result<()> {
-    let bytes = postcard::to_stdvec(value).map_err(io::Error::other)?;
-    socket.write_all(&[&(bytes.len() as u32).to_le_bytes()[..], &bytes].concat())
+pub fn send(socket: &UnixStream, value: &impl Serialize) -> io::Result<()> {
+    send_bytes(socket, &postcard::to_stdvec(value).map_err(io::Error::other)?)
 }
 
-pub fn receive<T: DeserializeOwned>(mut socket: &UnixStream) -> io::Result<T> {
+pub fn receive<T: DeserializeOwned>(socket: &UnixStream) -> io::Result<T> {
+    postcard::from_bytes(&receive_bytes(socket)?).map_err(io::Error::other)
+}
+
+/// Sends a message after its length, which is a little-endian `u32`.
+pub fn send_bytes(mut socket: &UnixStream, message: &[u8]) -> io::Result<()> {
+    socket.write_all(&[&(message.len() as u32).to_le_bytes(), message].concat())
+}
+
+pub fn receive_bytes(mut socket: &UnixStream) -> io::Result<Vec<u8>> {
     let mut len = [0; 4];
     socket.read_exact(&mut len)?;
-    let mut bytes = vec![0; u32::from_le_bytes(len) as usize];
-    socket.read_exact(&mut bytes)?;
-    postcard::from_bytes(&bytes).map_err(io::Error::other)
+    let mut message = vec![0; u32::from_le_bytes(len) as usize];
+    socket.read_exact(&mut message).map(|()| message)
 }

@@ -1,6 +1,6 @@
 //! Reads the stations' records from a run's folder.
 
-use std::io::{self, BufWriter, Write};
+use std::io::Write;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
@@ -19,22 +19,16 @@ pub fn lines(
     Ok(reader.into_iter().flatten().map(|line| Ok(line?)))
 }
 
-/// Prints the record of every station in a run's folder, or of only some, as JSON lines.
-pub fn print_history(folder: &Path, only: &[usize]) -> Result<()> {
+/// Writes the record of every station in a run's folder, or of only some, as JSON lines.
+pub fn write_history(out: &mut dyn Write, folder: &Path, only: &[usize]) -> Result<()> {
     let folder = Folder(folder.to_owned());
     let count = (0..).take_while(|station| folder.station(*station).exists()).count();
     ensure!(count > 0, "{} holds no run; give the `--out` of `lab run`", folder.0.display());
     ensure!(only.iter().all(|station| *station < count), "the run has stations 0 to {}", count - 1);
-    let mut out = BufWriter::new(io::stdout().lock());
-    let mut print = || -> Result<()> {
-        for station in (0..count).filter(|station| only.is_empty() || only.contains(station)) {
-            for line in lines(&folder, station)? {
-                writeln!(out, "{}", line?.to_json(StationId(station as u32)))?;
-            }
+    for station in (0..count).filter(|station| only.is_empty() || only.contains(station)) {
+        for line in lines(&folder, station)? {
+            writeln!(out, "{}", line?.to_json(StationId(station as u32)))?;
         }
-        Ok(out.flush()?)
-    };
-    let closed = |error: &io::Error| error.kind() == io::ErrorKind::BrokenPipe;
-    print()
-        .or_else(|error| if error.downcast_ref().is_some_and(closed) { Ok(()) } else { Err(error) })
+    }
+    Ok(())
 }

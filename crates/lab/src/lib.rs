@@ -29,7 +29,7 @@ mod workload;
 use std::path::PathBuf;
 
 use founding::Founding;
-pub use history::print_history;
+pub use history::write_history;
 pub use race::{Race, race};
 pub use report::Report;
 use scenario::Scenario;

@@ -5,7 +5,6 @@
 //! as long as its connection, so it dies and returns with its station.
 
 use std::fs::File;
-use std::io::{Read, Write};
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -17,6 +16,7 @@ use anyhow::{Context, Result, bail, ensure};
 use relaywood_station::deploy::Architecture;
 use tempfile::TempDir;
 
+use crate::control::{receive_bytes, send_bytes};
 use crate::folder::Folder;
 use crate::scenario::Script;
 
@@ -66,15 +66,12 @@ impl Connection {
     }
 
     fn send(&mut self, message: &[u8]) -> Result<()> {
-        let len = u32::try_from(message.len()).context("the model is too large for the lab")?;
-        self.0.write_all(&[&len.to_le_bytes(), message].concat()).context(FAILED)
+        ensure!(u32::try_from(message.len()).is_ok(), "the model is too large for the lab");
+        send_bytes(&self.0, message).context(FAILED)
     }
 
     fn receive(&mut self) -> Result<Vec<u8>> {
-        let mut len = [0; 4];
-        self.0.read_exact(&mut len).context(FAILED)?;
-        let mut message = vec![0; u32::from_le_bytes(len) as usize];
-        self.0.read_exact(&mut message).context(FAILED).map(|()| message)
+        receive_bytes(&self.0).context(FAILED)
     }
 }
 

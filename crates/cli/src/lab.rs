@@ -16,28 +16,7 @@ pub enum Command {
     ///
     /// The exit status is 0 if every promise that was checked held, 1 if one was broken, and 2 if the
     /// run could not be made.
-    Run {
-        #[command(flatten)]
-        scenario: ScenarioArgs,
-        /// The folder for the report, the models and the stations' disks
-        #[arg(long, value_name = "DIR")]
-        out: PathBuf,
-        /// Keep each accepted update's values, so that a checker can rebuild the model
-        #[arg(long)]
-        with_vectors: bool,
-        /// Note every parcel that arrives in the stations' records
-        #[arg(long)]
-        with_heard: bool,
-        /// Skip the baselines, and so the check of accuracy
-        #[arg(long)]
-        no_baseline: bool,
-        /// Run the gossip baseline even if it will take long
-        #[arg(long)]
-        gossip: bool,
-        /// The stations that serve the live page and metrics [default: a leaf that no fault names]
-        #[arg(long, value_name = "N", value_delimiter = ',')]
-        monitor: Vec<usize>,
-    },
+    Run(RunArgs),
     /// Race a scenario against tuned synchronous training on the same stations, links and faults
     Race {
         #[command(flatten)]
@@ -60,6 +39,30 @@ pub enum Command {
 }
 
 #[derive(Args)]
+pub struct RunArgs {
+    #[command(flatten)]
+    scenario: ScenarioArgs,
+    /// The folder for the report, the models and the stations' disks
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+    /// Keep each accepted update's values, so that a checker can rebuild the model
+    #[arg(long)]
+    with_vectors: bool,
+    /// Note every parcel that arrives in the stations' records
+    #[arg(long)]
+    with_heard: bool,
+    /// Skip the baselines, and so the check of accuracy
+    #[arg(long)]
+    no_baseline: bool,
+    /// Run the gossip baseline even if it will take long
+    #[arg(long)]
+    gossip: bool,
+    /// The stations that serve the live page and metrics [default: a leaf that no fault names]
+    #[arg(long, value_name = "N", value_delimiter = ',')]
+    monitor: Vec<usize>,
+}
+
+#[derive(Args)]
 pub struct ScenarioArgs {
     /// The scenario file
     scenario: PathBuf,
@@ -78,30 +81,26 @@ impl ScenarioArgs {
     }
 }
 
+impl RunArgs {
+    fn run(self) -> Result<ExitCode> {
+        let options = Options {
+            out: self.out,
+            with_vectors: self.with_vectors,
+            with_heard: self.with_heard,
+            baseline: !self.no_baseline,
+            gossip: self.gossip,
+            monitors: self.monitor,
+        };
+        let report = relaywood_lab::run(&self.scenario.load()?, &options)?;
+        println!("{report}\nreport     {}", options.out.join("report.html").display());
+        Ok(ExitCode::from(u8::from(!report.passed())))
+    }
+}
+
 impl Command {
     pub fn run(self) -> Result<ExitCode> {
         match self {
-            Command::Run {
-                scenario,
-                out,
-                with_vectors,
-                with_heard,
-                no_baseline,
-                gossip,
-                monitor,
-            } => {
-                let options = Options {
-                    out,
-                    with_vectors,
-                    with_heard,
-                    baseline: !no_baseline,
-                    gossip,
-                    monitors: monitor,
-                };
-                let report = relaywood_lab::run(&scenario.load()?, &options)?;
-                println!("{report}\nreport     {}", options.out.join("report.html").display());
-                return Ok(ExitCode::from(u8::from(!report.passed())));
-            }
+            Command::Run(run) => return run.run(),
             Command::Race { scenario, out } => {
                 let race = relaywood_lab::race(&scenario.load()?, &out, |news| println!("{news}"))?;
                 println!("\n{race}\n\nplot: {}", out.join("race.svg").display());

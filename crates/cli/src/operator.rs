@@ -16,25 +16,25 @@ pub enum Command {
     /// Found a run, and write the invitation for its stations
     Found(Found),
     /// List the run's stations, and bring the invitation up to date
-    Roster(At),
+    Roster(OperatorFolder),
     /// Add stations to a run, or take an old one's new address, region or link speed
     Add {
         #[command(flatten)]
-        at: At,
+        at: OperatorFolder,
         #[command(flatten)]
         cards: Cards,
     },
     /// Take a station off the roster for good
     Remove {
         #[command(flatten)]
-        at: At,
+        at: OperatorFolder,
         /// The station's name
         name: String,
     },
     /// Change how far a station is trusted
     Trust {
         #[command(flatten)]
-        at: At,
+        at: OperatorFolder,
         /// The station's name
         name: String,
         /// How far
@@ -43,17 +43,17 @@ pub enum Command {
     /// End training, and close the run without waiting for stations that are away
     Finish {
         #[command(flatten)]
-        at: At,
+        at: OperatorFolder,
         /// Train this much longer first, with the rate falling to match, as in "30m"
         #[arg(long, value_parser = humantime::parse_duration)]
         after: Option<Duration>,
     },
     /// Found a new council, when a majority of the old one is gone for good
-    Recover(At),
+    Recover(OperatorFolder),
 }
 
 #[derive(clap::Args)]
-pub struct At {
+pub struct OperatorFolder {
     /// The operator's folder
     folder: PathBuf,
 }
@@ -77,7 +77,7 @@ pub enum Level {
 #[derive(clap::Args)]
 pub struct Found {
     #[command(flatten)]
-    at: At,
+    at: OperatorFolder,
     #[command(flatten)]
     cards: Cards,
     /// The model's first weights, as safetensors
@@ -132,7 +132,7 @@ impl Command {
     }
 }
 
-impl At {
+impl OperatorFolder {
     fn open(&self) -> Result<Operator> {
         Ok(Operator::open(&self.folder)?)
     }

@@ -45,7 +45,7 @@ pub fn duration(seconds: f64) -> String {
 }
 
 /// The first few of a list, or a dash if it is empty.
-pub fn some(items: &[impl ToString]) -> String {
+pub fn first_few(items: &[impl ToString]) -> String {
     const SHOWN: usize = 4;
     let shown = items.iter().take(SHOWN).map(ToString::to_string).collect::<Vec<_>>().join(", ");
     match items.len() {

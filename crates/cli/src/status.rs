@@ -11,7 +11,7 @@ use clap::Args;
 use relaywood_proto::Condition;
 use relaywood_station::monitor::{ADDRESS_FILE, DEFAULT_ADDRESS, Overview, Row};
 
-use crate::output::{duration, some, station_folder, with_columns};
+use crate::output::{duration, first_few, station_folder, with_columns};
 
 /// How long to wait for the other stations' notes.
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -154,7 +154,7 @@ fn station(out: &mut dyn Write, row: &Row) -> io::Result<()> {
         out,
         "{} ago\t{}\t{}\t{:.4}\t{}\t{}\t{}\t{}",
         duration(heard_s),
-        some(vitals.parent.as_slice()),
+        first_few(vitals.parent.as_slice()),
         millis(vitals.step_ms),
         vitals.loss,
         vitals.lag_rounds,
@@ -169,7 +169,7 @@ fn events(out: &mut dyn Write, overview: &Overview) -> io::Result<()> {
         writeln!(out, "\nREPAIRED\tSTATIONS\tLOST PARENT\tWENT TO\tNO SEALS FOR\tWHY")?;
     }
     for line in overview.repairs.iter().take(SHOWN_EVENTS) {
-        let (ago, who, to) = (duration(line.ago_s), some(&line.stations), some(&line.to));
+        let (ago, who, to) = (duration(line.ago_s), first_few(&line.stations), first_few(&line.to));
         let silence = millis(line.silence_ms);
         writeln!(out, "{ago} ago\t{who}\t{}\t{to}\t{silence}\t{}", line.from, line.reason)?;
     }

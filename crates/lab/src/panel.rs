@@ -1,8 +1,8 @@
 //! A small table in shared memory, with a row for each station.
 //!
-//! It stands for the wires between the processes, and for the instruments clipped to them. So the lab
-//! can cut the link of a paused station, and a count survives the station's death. The stations'
-//! protocol never sees it.
+//! The lab sets each link's speed and partition here, and the stations' processes count their steps and
+//! bytes here. Being shared memory, it lets the lab cut the link of a paused station, and lets a count
+//! survive the station's death. The protocol never sees it.
 
 use std::fs::OpenOptions;
 use std::io;

@@ -72,7 +72,7 @@ pub struct Cluster {
     briefing: Briefing,
     panel: Panel,
     processes: Vec<Option<Process>>,
-    /// Of each station's processes that have ended.
+    /// What each station's earlier processes used.
     spent: Vec<Usage>,
     training: bool,
     heard: (Sender<Heard>, Receiver<Heard>),

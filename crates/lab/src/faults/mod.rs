@@ -58,6 +58,7 @@ struct Pending {
     copied_us: Option<Vec<u64>>,
 }
 
+/// Starts and ends the faults of a [`Timetable`], and notes what it did.
 pub struct Injector {
     link_mbit: Vec<f64>,
     pending: VecDeque<Pending>,

@@ -49,8 +49,8 @@ impl<'scope> Sampler<'scope> {
         Sampler { number: 0, asked_s, awaited: 0, models: Vec::new(), scorer, curve }
     }
 
-    /// Asks for the next point's models, if it is due. The stations asked are the median of all
-    /// that are running, cut off or not, by how far they have followed the seals.
+    /// Asks for the next point's models, if it is due. All running stations, cut off or not, are
+    /// ranked by their newest seal, and the middle ones are asked.
     pub fn advance(&mut self, at_s: f64, cluster: &Cluster) {
         let gap_s = if self.awaited > 0 { PATIENCE_S } else { MIN_GAP_S.max(at_s / 100.0) };
         if at_s < self.asked_s + gap_s {

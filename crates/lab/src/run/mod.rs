@@ -32,6 +32,7 @@ const ANSWER_LIMIT: Duration = Duration::from_secs(20);
 pub struct Observed {
     /// From the first process's start until the tree was whole.
     pub startup_s: f64,
+    /// When stepping began.
     pub go_us: u64,
     /// When stepping stopped.
     pub halt_us: u64,
@@ -116,10 +117,8 @@ impl Run<'_> {
         let deadline = Instant::now() + limit;
         while !done(self) && Instant::now() < deadline {
             self.interrupts.check()?;
-            match self
-                .cluster
-                .next_event(TICK.min(deadline.saturating_duration_since(Instant::now())))
-            {
+            let wait = TICK.min(deadline.saturating_duration_since(Instant::now()));
+            match self.cluster.next_event(wait) {
                 Some(ProcessEvent::Reply(station, reply)) => self.take(station, reply),
                 Some(ProcessEvent::Ended { why, .. }) if self.go.is_none() => bail!(why),
                 Some(ProcessEvent::Ended { clean: false, why }) => {
@@ -149,9 +148,9 @@ impl Run<'_> {
         self.polls += 1;
         self.readiness.clear();
         let asked = self.cluster.running();
-        asked
-            .iter()
-            .for_each(|station| self.cluster.request(*station, &Request::Readiness(self.polls)));
+        for &station in &asked {
+            self.cluster.request(station, &Request::Readiness(self.polls));
+        }
         self.listen(ANSWER_LIMIT / 4, |run| run.readiness.len() == asked.len())?;
         Ok(asked.len() - self.readiness.values().filter(|readiness| good(readiness)).count())
     }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Scenario;
 
-/// One station's lot.
+/// What was drawn for one station.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Draw {
     /// Its region.
@@ -51,7 +51,7 @@ impl Scenario {
         (self.stations.count as f64 * self.stations.partly_trusted).round() as usize
     }
 
-    /// Every station's lot.
+    /// What is drawn for each station.
     pub fn draws(&self) -> Vec<Draw> {
         let stations = &self.stations;
         let draw_all = |purpose, range| -> Vec<f64> {

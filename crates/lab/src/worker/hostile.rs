@@ -21,7 +21,7 @@ use crate::scenario::Attack;
 const JUST_INSIDE: f64 = 0.98;
 const REMEMBERED_PARCELS: usize = 64;
 
-/// The lab's hold on an attacker.
+/// How the lab turns a station's attack on and off.
 #[derive(Clone, Default)]
 pub struct Switch(Arc<Mutex<Option<Attack>>>);
 

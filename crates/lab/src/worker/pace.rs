@@ -88,6 +88,7 @@ impl PacedTrainer {
     }
 
     fn train(&mut self, training: &AtomicBool) -> Result<()> {
+        // Stations start out of step with each other, as real ones would.
         let phase = if self.turns.is_some() { 0.0 } else { rand::random() };
         let mut due = Instant::now() + self.step.mul_f64(phase);
         thread::sleep(due.saturating_duration_since(Instant::now()));

@@ -1,6 +1,6 @@
 //! Everything that follows from the seals, apart from the model itself.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use relaywood_optim::Step;
@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Amendment, Digest, Entry, Excerpt, Genesis, Keys, Layout, Ledger, Mandate, Plan, Rejection,
-    Roster, Round, Seal, Settings, StationId, Terms, UpdateId,
+    Roster, Round, Seal, Settings, Sponsors, StationId, Terms, UpdateId,
 };
 
 /// The spans in a partly trusted station's account: so many at first, and then one every ten minutes.
@@ -28,15 +28,6 @@ pub struct Mark {
     pub at_rest: bool,
 }
 
-/// The one station that may take a partly trusted station's offers.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Sponsor {
-    /// The sponsor.
-    pub station: StationId,
-    /// It takes none until this round is sealed, because the sponsor before it may have.
-    pub after: Round,
-}
-
 /// The run's state as of some seal, without the weights.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Books {
@@ -49,7 +40,7 @@ pub struct Books {
     /// Stations whose parcels are dropped for now.
     pub quarantined: BTreeSet<StationId>,
     /// The sponsor of each partly trusted station.
-    pub sponsors: BTreeMap<StationId, Sponsor>,
+    pub sponsors: Sponsors,
     /// The terms of the rounds to come, each with the first round that it covers.
     pub terms: Vec<(Round, Terms)>,
     /// Where each fragment stands.
@@ -75,7 +66,8 @@ impl Chain {
         let benched = BTreeSet::new();
         let plan = Plan::new(&genesis.settings, &genesis.roster, &genesis.council, &benched);
         let leaves = genesis.roster.iter().filter(|(id, _)| !genesis.roster.is_trusted(*id));
-        let sponsor = |leaf| Some((leaf, Sponsor { station: plan.parent(leaf)?, after: Round(0) }));
+        let parent = |leaf| plan.parent(leaf).or(genesis.council.first().copied());
+        let sponsored = leaves.filter_map(|(leaf, _)| Some((leaf, parent(leaf)?)));
         let mark = |state: &Digest| Mark {
             round: Round(0),
             state: *state,
@@ -83,7 +75,7 @@ impl Chain {
             at_rest: true,
         };
         let books = Books {
-            sponsors: leaves.filter_map(|(id, _)| sponsor(id)).collect(),
+            sponsors: Sponsors::planned(sponsored),
             roster: Arc::new(genesis.roster.clone()),
             council: genesis.council.clone(),
             benched,
@@ -176,10 +168,9 @@ impl Chain {
         self.books.terms.last().map(|(_, terms)| *terms)
     }
 
-    /// Whether `station` may take `leaf`'s offers now.
-    pub fn sponsors(&self, station: StationId, leaf: StationId) -> bool {
-        let sponsor = self.books.sponsors.get(&leaf);
-        sponsor.is_some_and(|sponsor| sponsor.station == station && sponsor.after <= self.round())
+    /// Whether `parent` may take `child`'s parcels now.
+    pub fn may_take(&self, parent: StationId, child: StationId) -> bool {
+        self.roster().is_trusted(child) || self.books.sponsors.allow(parent, child, self.round())
     }
 
     /// Whether the station is in quarantine.
@@ -269,11 +260,9 @@ impl Chain {
                 }
                 Amendment::Release(station) => drop(books.quarantined.remove(station)),
                 Amendment::Sponsor { leaf, sponsor } => {
-                    // A sponsor that was still waiting has taken nothing, so its wait is enough.
-                    let waiting = books.sponsors.get(leaf).filter(|old| old.after >= seal.round);
-                    let after = waiting.map_or(offered_up_to, |old| old.after);
-                    books.sponsors.insert(*leaf, Sponsor { station: *sponsor, after });
+                    books.sponsors.name(*leaf, *sponsor, seal.round, offered_up_to);
                 }
+                Amendment::Alarm => books.sponsors.raise_alarm(seal.round),
             }
         }
         while books.terms.get(1).is_some_and(|(first, _)| *first <= seal.round + 1) {

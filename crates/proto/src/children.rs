@@ -42,7 +42,6 @@ pub(crate) struct Guest {
 
 pub(crate) struct Child {
     pub edge: EdgeId,
-    pub since: Micros,
     pub report: Report,
     /// In a synchronous run, the last round that its branch is done with.
     pub delivered: Round,
@@ -105,10 +104,9 @@ impl Guest {
 }
 
 impl Child {
-    pub fn new(now: Micros, edge: EdgeId, round: Round) -> Child {
+    pub fn new(edge: EdgeId, round: Round) -> Child {
         Child {
             edge,
-            since: now,
             report: Report::default(),
             delivered: Round(0),
             reader: Reader::default(),

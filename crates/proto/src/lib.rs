@@ -52,10 +52,11 @@ mod view;
 pub use census::{
     Bulletin, CensusMessage, Condition, Curve, Percentiles, Repair, Stopwatch, Timing, Vitals,
 };
-pub use chain::{Books, Chain, Mark, Sponsor};
+pub use chain::{Books, Chain, Mark};
 pub use checkpoint::{saved_chain, saved_params};
 pub use council::CouncilMessage;
 pub use genesis::{Genesis, Lockstep, Relaying, Settings, first_params};
+pub use guard::Sponsors;
 pub use ids::{
     Digest, FragmentId, Incarnation, MS, Micros, PublicKey, Round, SECOND, Signature, StationId,
     UpdateId,

@@ -155,6 +155,8 @@ pub struct Report {
     pub deserted: Vec<(StationId, StationId)>,
     /// Partly trusted stations, each with a parent that is not its sponsor.
     pub adopted: Vec<(StationId, StationId)>,
+    /// Whether a sum has lately been dropped because a partly trusted station had offered twice.
+    pub spoiled: bool,
     /// Stations that keep breaking the rules.
     pub accused: Vec<StationId>,
     /// The length of round that the slowest link has been measured to need, if it is not keeping up.
@@ -199,6 +201,7 @@ impl Report {
         self.survey.merge(&other.survey);
         self.queueing = self.queueing.saturating_add(other.queueing);
         self.waiting |= other.waiting;
+        self.spoiled |= other.spoiled;
         self.needs_period = self.needs_period.max(other.needs_period);
         unite(&mut self.deserted, &other.deserted);
         unite(&mut self.adopted, &other.adopted);

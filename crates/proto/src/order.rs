@@ -217,7 +217,7 @@ impl Books {
                 continue;
             }
             if station.trust != Trust::Partial {
-                self.sponsors.remove(&id);
+                self.sponsors.forget(id);
             }
             self.benched.remove(&id);
             Arc::make_mut(&mut self.roster).0[id.index()] = station;

@@ -13,6 +13,14 @@ pub(crate) enum Source {
     Own,
     Child(StationId),
     Parent,
+    /// From a child, but it must go no further inward.
+    Withheld,
+}
+
+impl Source {
+    fn goes_inward(self) -> bool {
+        matches!(self, Source::Own | Source::Child(_))
+    }
 }
 
 /// A manifest and its one vector: a parcel, off the wire.
@@ -41,21 +49,6 @@ impl Sum {
         Some(merged)
     }
 
-    /// Whether the two manifests have a key in common. They are sorted by it.
-    fn shares<K: Ord>(&self, other: &Sum, key: impl Fn(&Entry) -> K) -> bool {
-        let mut pair = [&self.manifest[..], &other.manifest[..]];
-        pair.sort_by_key(|manifest| manifest.len());
-        let [short, long] = pair;
-        if 8 * short.len() < long.len() {
-            return short.iter().any(|entry| long.binary_search_by_key(&key(entry), &key).is_ok());
-        }
-        let mut long = long.iter().map(&key).peekable();
-        short.iter().map(&key).any(|ours| {
-            while long.next_if(|theirs| *theirs < ours).is_some() {}
-            long.peek() == Some(&ours)
-        })
-    }
-
     /// Takes out a sum that is part of this one.
     fn without(mut self, part: &Sum) -> Sum {
         let kept = self.manifest.iter().filter(|entry| part.manifest.binary_search(entry).is_err());
@@ -64,6 +57,20 @@ impl Sum {
         self.checksum = self.checksum.wrapping_sub(part.checksum);
         self
     }
+}
+
+/// Whether the two manifests have a key in common. They are sorted by it.
+fn share<K: Ord>(mut pair: [&[Entry]; 2], key: impl Fn(&Entry) -> K) -> bool {
+    pair.sort_by_key(|manifest| manifest.len());
+    let [short, long] = pair;
+    if 8 * short.len() < long.len() {
+        return short.iter().any(|entry| long.binary_search_by_key(&key(entry), &key).is_ok());
+    }
+    let mut long = long.iter().map(&key).peekable();
+    short.iter().map(&key).any(|ours| {
+        while long.next_if(|theirs| *theirs < ours).is_some() {}
+        long.peek() == Some(&ours)
+    })
 }
 
 /// A running total that shares its first term rather than copy it.
@@ -118,15 +125,20 @@ pub(crate) struct Relay {
 }
 
 impl Relay {
-    /// Holds a sum, unless it would count an update twice or give an origin a second offer.
-    pub fn add(&mut self, round: Round, source: Source, sum: Sum, ledger: &Ledger) -> bool {
+    /// Whether a sum with this manifest would count an update twice, or give an origin a second offer.
+    pub fn clashes(&self, round: Round, manifest: &[Entry], ledger: &Ledger) -> bool {
         let overlaps = self.rounds.iter().any(|(other, open)| {
             open.held.iter().any(|(_, held)| match *other == round {
-                true => sum.shares(held, |entry| entry.id.origin),
-                false => sum.shares(held, |entry| entry.id),
+                true => share([manifest, &held.manifest], |entry| entry.id.origin),
+                false => share([manifest, &held.manifest], |entry| entry.id),
             })
         });
-        if overlaps || sum.manifest.iter().any(|entry| ledger.contains(entry.id)) {
+        overlaps || manifest.iter().any(|entry| ledger.contains(entry.id))
+    }
+
+    /// Holds a sum, unless it clashes.
+    pub fn add(&mut self, round: Round, source: Source, sum: Sum, ledger: &Ledger) -> bool {
+        if self.clashes(round, &sum.manifest, ledger) {
             return false;
         }
         let open = self.rounds.entry(round).or_default();
@@ -161,6 +173,16 @@ impl Relay {
     pub fn close(&mut self, sealed: Round) -> Option<Open> {
         let still_open = self.rounds.split_off(&(sealed + 1));
         std::mem::replace(&mut self.rounds, still_open).remove(&sealed)
+    }
+
+    /// Keeps back those of the children's sums that are `unfit`, if they have not gone inward yet.
+    pub fn withhold(&mut self, unfit: impl Fn(StationId, &[Entry]) -> bool) {
+        let waiting = self.rounds.values_mut().flat_map(|open| &mut open.held[open.cursor..]);
+        for (source, sum) in waiting {
+            if matches!(*source, Source::Child(child) if unfit(child, &sum.manifest)) {
+                *source = Source::Withheld;
+            }
+        }
     }
 
     /// Starts a child's edge afresh.
@@ -205,11 +227,11 @@ impl Open {
 
     /// What came from this station's own branch.
     pub fn branch(&self) -> impl Iterator<Item = &Sum> {
-        self.held.iter().filter(|(source, _)| *source != Source::Parent).map(|(_, sum)| sum)
+        self.held.iter().filter(|(source, _)| source.goes_inward()).map(|(_, sum)| sum)
     }
 
     pub fn has_inward(&self) -> bool {
-        self.held[self.cursor..].iter().any(|(source, _)| *source != Source::Parent)
+        self.held[self.cursor..].iter().any(|(source, _)| source.goes_inward())
     }
 
     pub fn inward_parcels(&self) -> usize {
@@ -218,7 +240,7 @@ impl Open {
 
     /// The sum that waits for the parent. It counts as sent.
     pub fn take_inward(&mut self) -> Option<Sum> {
-        let waiting = self.held[self.cursor..].iter().filter(|(s, _)| *s != Source::Parent);
+        let waiting = self.held[self.cursor..].iter().filter(|(source, _)| source.goes_inward());
         let sum = Sum::merge(waiting.map(|(_, sum)| sum))?;
         self.cursor = self.held.len();
         self.parent.inward.push(sum.vector.clone());

@@ -9,7 +9,7 @@ use crate::{PublicKey, StationId};
 pub enum Trust {
     /// It may relay, and sit on the council.
     Full,
-    /// It is always a leaf, and its sponsor holds it to one station's allowance.
+    /// It is always a leaf, and its parent holds it to one station's allowance.
     Partial,
     /// It has been taken off the roster. Its place stays, so that ids keep their meaning.
     Removed,

@@ -21,13 +21,15 @@ pub enum Amendment {
     Quarantine(StationId),
     /// A station's quarantine ends.
     Release(StationId),
-    /// A partly trusted station gets a new sponsor, once the old one's rounds have all been sealed.
+    /// A partly trusted station has a new parent, which becomes its sponsor.
     Sponsor {
         /// The partly trusted station.
         leaf: StationId,
         /// Its new sponsor.
         sponsor: StationId,
     },
+    /// A partly trusted station has spoiled a sum, so for a while each is tied to its sponsor.
+    Alarm,
     /// An order of the operator's.
     Order(Box<Order>),
     /// Training is over and has drained. The model is final.

@@ -276,7 +276,7 @@ impl Sealer {
     /// Enough open rounds for the most distant station to reach one.
     fn window(&self, report: &Report) -> u64 {
         let reach = self.schedule.at + micros(1.25 * report.survey.loop_s(1.0).min(86_400.0));
-        // Restarts and new sponsors wait out the window, so one of long rounds is kept to a usual loop.
+        // Restarts and tied leaves wait out the window, so one of long rounds is kept to a usual loop.
         let most = (30 * SECOND / self.schedule.period).max(ROUNDS_PER_LOOP * 3 / 2) as u64;
         (self.schedule.first_open(reach).since(self.schedule.round) + 3).min(most).min(MAX_WINDOW)
     }
@@ -327,7 +327,7 @@ impl Sealer {
         }
         let Schedule { round, at, mut period, mut quickening } = self.schedule;
         if self.target_period > self.schedule.shortest() {
-            // Restarts and new sponsors wait out the open rounds, so many of those must not become long.
+            // Restarts and tied leaves wait out the open rounds, so many of those must not become long.
             let needed = micros(2.5 * desk.report.survey.loop_s(1.0)) + 8 * self.target_period;
             let most = needed / self.tip.horizon().since(round).max(1) as Micros;
             // A round cannot be shortened once it has begun, so one wild report must not set its length.

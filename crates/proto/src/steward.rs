@@ -52,16 +52,16 @@ impl Steward {
     }
 }
 
-/// Makes each adopted leaf's parent its sponsor.
+/// Makes each adopted leaf's parent its sponsor, and raises the alarm over a spoiled sum.
 fn sponsorships(tip: &Chain, report: &Report) -> Vec<Amendment> {
-    let roster = tip.roster();
+    let (roster, sponsors) = (tip.roster(), &tip.books().sponsors);
     let mut adopted = report.adopted.clone();
     adopted.retain(|&(leaf, parent)| {
-        let current = tip.books().sponsors.get(&leaf);
         let is_leaf = roster.get(leaf).is_some() && !roster.is_trusted(leaf);
-        let may_change = current.is_none_or(|s| s.station != parent);
-        is_leaf && may_change && roster.may_relay(parent)
+        is_leaf && sponsors.of(leaf) != Some(parent) && roster.may_relay(parent)
     });
     adopted.dedup_by_key(|(leaf, _)| *leaf);
-    adopted.into_iter().map(|(leaf, sponsor)| Amendment::Sponsor { leaf, sponsor }).collect()
+    let named = adopted.into_iter().map(|(leaf, sponsor)| Amendment::Sponsor { leaf, sponsor });
+    let alarm = report.spoiled && !sponsors.is_alarmed(tip.round());
+    named.chain(alarm.then_some(Amendment::Alarm)).collect()
 }

@@ -71,8 +71,6 @@ pub(crate) struct Uplink {
     shunned: BTreeMap<StationId, Shun>,
     /// Moves made because we trailed. If they do not help, the slow link is our own.
     trailing_moves: u32,
-    /// The parent that we left last, if we left it for its silence.
-    left_silent: Option<StationId>,
 }
 
 impl Uplink {
@@ -86,7 +84,6 @@ impl Uplink {
             searching_since: None,
             shunned,
             trailing_moves: 0,
-            left_silent: None,
         }
     }
 
@@ -180,30 +177,11 @@ impl Uplink {
             links.want(now, parent.station, if calm { SLOW_BEAT } else { BEAT });
         }
 
-        if let Some(sponsor) = self.sponsor_answered(now, situation.chain, links) {
-            self.shunned.remove(&sponsor);
-            self.left_silent = None;
-            return Some(Move { to: Some(sponsor), reason: "the sponsor answered after all" });
-        }
-
         let chosen = self.choose(now, trouble, &candidates, situation, links)?;
-        self.left_silent =
-            self.parent.map(|p| p.station).filter(|_| trouble == Some(Trouble::Silent));
         if let Some(parent) = self.parent.filter(|_| chosen.blames_parent) {
             self.shun(now, parent.station, None);
         }
         Some(Move { to: Some(chosen.station), reason: chosen.reason })
-    }
-
-    /// The sponsor that we have only just left for its silence, if it has spoken since. Going back at
-    /// once spares a partly trusted station the wait for a new one.
-    fn sponsor_answered(&self, now: Micros, chain: &Chain, links: &Links) -> Option<StationId> {
-        let sponsor = self.left_silent.filter(|left| chain.sponsors(*left, self.me))?;
-        let moved_at = self.parent?.since;
-        let Answer { pulse, at, .. } = links.answer(sponsor)?;
-        let in_time = *at > moved_at && now - moved_at < 2 * BEAT;
-        (in_time && pulse.serving && pulse.rooted && !links.is_silent(now, sponsor))
-            .then_some(sponsor)
     }
 
     fn edge_ended(&self, parent: Parent, links: &Links, effects: &Effects) -> Option<&'static str> {
@@ -327,14 +305,8 @@ impl Uplink {
         // Only once the last resorts have had their turn.
         let takes_faulty = current.is_none() && now - since >= DESPERATE + 3 * BEAT;
         let lacks_donor = !situation.whole && (current.is_none() || self.has_outrun_parent(links));
-        // A new sponsor waits out the open rounds. When those are long, so is a leaf's patience.
-        let open =
-            situation.chain.horizon().since(situation.chain.round()) as Micros * situation.period;
+        // A partly trusted station has only so many free moves, and saves them for trouble.
         let is_leaf = !situation.chain.roster().is_trusted(self.me);
-        if is_leaf && current.is_some() && now - since < (open - 2 * SECOND) / 4 {
-            return None;
-        }
-        // Each move keeps a partly trusted station from offering for a moment, so it makes fewer.
         let is_settled = |parent: Parent| {
             now - parent.since > 12 * SHUN || situation.chain.latest_terms().is_none()
         };

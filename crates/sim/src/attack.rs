@@ -8,8 +8,9 @@ use relaywood_proto::{
     EdgeId, Entry, Link, Message, Micros, Parcel, SECOND, StationId, Vector, Verdict,
 };
 
-use crate::World;
+use crate::check::Checked;
 use crate::network::End;
+use crate::{Happening, World};
 
 /// How a station lies, from the start of the run to its end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -22,6 +23,14 @@ pub enum Attack {
     Repeat,
     /// It has two parents, and gives each of them every parcel.
     TwoParents,
+    /// Its second parent hears nothing from it but copies of parcels, some for later rounds.
+    Ambush,
+}
+
+impl Attack {
+    /// Every attack.
+    pub const ALL: [Attack; 5] =
+        [Attack::Inflate, Attack::Forge, Attack::Repeat, Attack::TwoParents, Attack::Ambush];
 }
 
 /// What the liar remembers.
@@ -34,11 +43,23 @@ pub(crate) struct Plot {
 
 impl World {
     /// Changes a message that `me` is about to send, if `me` is the liar.
-    pub(crate) fn tamper(&mut self, me: StationId, link: Link, message: &mut Message) {
-        let Some((_, attack)) = self.scenario.liar.filter(|(liar, _)| *liar == me) else { return };
-        if attack == Attack::TwoParents {
-            return self.copy_to_second_parent(me, link.peer(), message);
+    pub(crate) fn tamper(&mut self, me: StationId, link: Link, message: &mut Message) -> Checked {
+        match self.scenario.liar.filter(|(liar, _)| *liar == me).map(|(_, attack)| attack) {
+            Some(Attack::TwoParents) => self.copy_to_second_parent(me, link.peer(), message),
+            Some(Attack::Ambush) => {
+                let Message::Parcel(parcel) = message else { return Ok(()) };
+                let round = parcel.round + self.dice.random_range(0..=3);
+                let copy = Message::Parcel(Parcel { round, ..parcel.clone() });
+                self.witness(me, Happening::Sent { link, message: &copy, bytes: 0, backlog: 0 })?;
+                self.copy_to_second_parent(me, link.peer(), &copy);
+            }
+            Some(attack) => self.falsify(me, attack, message),
+            None => {}
         }
+        Ok(())
+    }
+
+    fn falsify(&mut self, me: StationId, attack: Attack, message: &mut Message) {
         let Message::Parcel(parcel) = message else { return };
         self.plot.offered.push(parcel.manifest.clone());
         if self.dice.random() {

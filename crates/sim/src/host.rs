@@ -271,7 +271,7 @@ impl World {
         let Some(&end) = self.process(me).and_then(|process| process.links.get(&link)) else {
             return Ok(());
         };
-        self.tamper(me, link, &mut message);
+        self.tamper(me, link, &mut message)?;
         let encoded = message.encode();
         if self.scenario.as_bytes {
             message = Message::decode(&encoded)

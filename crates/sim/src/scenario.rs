@@ -124,8 +124,7 @@ impl Scenario {
         scenario.draw_machines(dice);
         scenario.draw_settings(dice, long);
         scenario.draw_conditions(dice);
-        let attack =
-            pick(dice, &[Attack::Inflate, Attack::Forge, Attack::Repeat, Attack::TwoParents]);
+        let attack = pick(dice, &Attack::ALL);
         let suspect = scenario.machines.iter().position(|machine| machine.trust == Trust::Partial);
         scenario.liar = suspect.filter(|_| dice.random()).map(|id| (StationId(id as u32), attack));
         // An operator's run stops at its planned time, so that must not come in the storm.

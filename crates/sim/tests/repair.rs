@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use relaywood_proto::{Event, MS, Micros, SECOND};
+use relaywood_proto::{Event, MS, Micros, SECOND, Trust};
 use relaywood_sim::{Fault, Happening, Harm, Loss, Scenario, Target, World};
 
 const FAULT_AT: Micros = 10 * SECOND;
@@ -67,4 +67,41 @@ fn the_leader_is_replaced_within_three_seconds() {
 fn the_rest_go_on_sealing_while_a_branch_is_cut_off() {
     let silence = longest_silence(Target::Branch, CUT_OFF, 0, 1);
     assert!(silence <= 500 * MS, "{silence}");
+}
+
+/// The longest wait for a seal among the updates of trusted stations and of partly trusted ones, from
+/// just before a relay is paused. Every other station is partly trusted.
+fn slowest_updates(min_diameter: u32, seed: u64) -> [Micros; 2] {
+    let mut scenario = Scenario { seed, calm_at: CALM_AT, ..Scenario::quiet(48, 4) };
+    scenario.settings.min_diameter = min_diameter;
+    scenario.machines.iter_mut().skip(1).step_by(2).for_each(|one| one.trust = Trust::Partial);
+    let (target, harm) = (Target::Relay, Harm::Pause);
+    scenario.faults = vec![Fault { at: FAULT_AT, span: CALM_AT, target, harm }];
+    let (mut world, struck) = (World::new(scenario), Rc::new(RefCell::new(Vec::new())));
+    let sink = struck.clone();
+    world.watch(move |_, station, what| {
+        sink.borrow_mut().extend(matches!(what, Happening::Struck(..)).then_some(station));
+    });
+    world.run().unwrap();
+
+    let (record, mut slowest) = (world.record(), [0; 2]);
+    for (id, accepted) in record.updates.iter().filter(|(_, one)| one.at > FAULT_AT - SECOND) {
+        let sealed = accepted.fate.and_then(|(round, _)| record.sealed(round)).unwrap();
+        if !struck.borrow().contains(&id.origin) {
+            let of_its_kind = &mut slowest[id.origin.index() % 2];
+            *of_its_kind = (sealed.at - accepted.at).max(*of_its_kind);
+        }
+    }
+    slowest
+}
+
+#[test]
+fn a_partly_trusted_station_is_repaired_as_fast_as_any() {
+    for min_diameter in [0, 12] {
+        let waits = [1, 2, 3, 4, 5, 6].map(|seed| slowest_updates(min_diameter, seed));
+        println!("diameter {min_diameter}: {:?} ms", waits.map(|pair| pair.map(|wait| wait / MS)));
+        let [trusted, partly] =
+            [0, 1].map(|kind| waits.iter().map(|pair| pair[kind]).max().unwrap());
+        assert!(partly <= trusted + 300 * MS, "{partly} against {trusted}");
+    }
 }

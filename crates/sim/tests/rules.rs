@@ -29,16 +29,45 @@ fn missed_share(scenario: Scenario) -> f64 {
 
 #[test]
 fn a_liar_spoils_no_honest_sum() {
-    for attack in [Attack::Inflate, Attack::Forge, Attack::Repeat, Attack::TwoParents] {
+    for attack in Attack::ALL {
         for seed in 0..3 {
             let mut scenario = Scenario { seed, ..Scenario::quiet(12, 3) };
             scenario.machines[11].trust = Trust::Partial;
             scenario.liar = Some((StationId(11), attack));
             scenario.settings.council_size = Some(3);
             let share = missed_share(scenario);
+            println!("{attack:?}, seed {seed}: {share}");
             assert!(share < 0.01, "{attack:?} spoils {share} of the honest offers");
         }
     }
+}
+
+/// A leaf is free to use two parents until it has spoiled a sum, so it can do that once.
+#[test]
+fn a_leaf_with_two_parents_spoils_sums_for_under_a_second_in_a_hundred() {
+    let mut spoiled_in_all = 0;
+    for seed in 0..4 {
+        let mut scenario = Scenario { seed, ..Scenario::quiet(24, 3) };
+        scenario.machines.iter_mut().for_each(|machine| machine.step = 50 * MS);
+        scenario.machines[23].trust = Trust::Partial;
+        scenario.liar = Some((StationId(23), Attack::Ambush));
+        scenario.settings.round_ms = Some(100);
+        let (mut world, mut offered) = (World::new(scenario), BTreeMap::new());
+        let missed = Rc::new(RefCell::new(BTreeSet::new()));
+        let sink = missed.clone();
+        world.watch(move |_, station, what| match what {
+            Happening::Event(Event::Offered { round, manifest, .. }) if station.0 != 23 => {
+                sink.borrow_mut().extend(offered.insert(manifest[0].id, *round));
+            }
+            _ => {}
+        });
+        world.run_until(100 * SECOND).unwrap();
+        let rounds = missed.take();
+        println!("seed {seed}: honest offers missed rounds {rounds:?}");
+        assert!(rounds.len() < 10);
+        spoiled_in_all += rounds.len();
+    }
+    assert!(spoiled_in_all > 0, "the liar never got through");
 }
 
 /// Two offers from one origin to one round would spoil the sum in which they met.

@@ -20,7 +20,7 @@ pub use self::diary::{Stopwatch, Timing};
 pub use self::notes::{Bulletin, CensusMessage, Condition, Percentiles, Repair, Vitals};
 pub(crate) use self::notes::{Note, Passed};
 use crate::ids::{micros, seconds};
-use crate::links::BEAT;
+use crate::links::{BEAT, SLOW_BEAT};
 use crate::{Books, Event, MS, Micros, SECOND, StationId};
 
 /// About the size of a station's vitals on the wire.
@@ -79,7 +79,9 @@ impl Reader {
         let notes = batch(link_mbit);
         if link_mbit < SCARCE_MBIT {
             let gap = (NOTE_BITS / (TRICKLE_SHARE * link_mbit)) as Micros;
-            self.next_batch_at = now + notes as Micros * gap.min(max_gap);
+            // A batch leaves only with a pulse. The time spent waiting for one is made up for.
+            let due_at = self.next_batch_at.max(now - SLOW_BEAT);
+            self.next_batch_at = due_at + notes as Micros * gap.min(max_gap);
         }
         notes
     }

@@ -11,6 +11,9 @@ const STRIKES: u32 = 3;
 const MEMORY: Micros = 4 * SECOND;
 const MEMORY_SWEEPS: Micros = 4;
 
+/// How long an adoption or a spoiled sum is reported for, so that it reaches the leader.
+const NEWS: Micros = SECOND;
+
 /// A partly trusted station's requests are paid for in this station's time. An honest one sends ten
 /// pings a second and a parcel a round, and a pause here can make some hundreds arrive at once.
 const MESSAGE_COST: Micros = SECOND / 100;
@@ -38,14 +41,18 @@ struct Neighbour {
     scrutiny: Scrutiny,
 }
 
+#[derive(Default)]
 pub(crate) struct Conduct {
     fragments: Micros,
     neighbours: BTreeMap<StationId, Neighbour>,
+    /// When each leaf last acted as our child, though we were not its sponsor.
+    adopted: BTreeMap<StationId, Micros>,
+    spoiled_at: Option<Micros>,
 }
 
 impl Conduct {
     pub fn new(fragments: u32) -> Conduct {
-        Conduct { fragments: fragments.into(), neighbours: BTreeMap::new() }
+        Conduct { fragments: fragments.into(), ..Conduct::default() }
     }
 
     /// Notes something that no honest station does. `period` is the length of a round.
@@ -83,6 +90,29 @@ impl Conduct {
 
     pub fn accused(&self, now: Micros) -> impl Iterator<Item = StationId> {
         self.neighbours.keys().copied().filter(move |peer| self.accuses(now, *peer))
+    }
+
+    /// Notes that a leaf of which we are not the sponsor is using us as its parent.
+    pub fn note_adoption(&mut self, now: Micros, leaf: StationId) {
+        self.adopted.insert(leaf, now);
+    }
+
+    /// The leader has heard of an adoption.
+    pub fn settle_adoption(&mut self, leaf: StationId) {
+        self.adopted.remove(&leaf);
+    }
+
+    /// The leaves adopted lately. One that has gone again still counts, or it could move unseen.
+    pub fn adopted(&self, now: Micros) -> impl Iterator<Item = StationId> {
+        self.adopted.iter().filter(move |(_, at)| now - **at < NEWS).map(|(leaf, _)| *leaf)
+    }
+
+    pub fn note_spoiled_sum(&mut self, now: Micros) {
+        self.spoiled_at = Some(now);
+    }
+
+    pub fn has_seen_spoiled_sum(&self, now: Micros) -> bool {
+        self.spoiled_at.is_some_and(|at| now - at < NEWS)
     }
 
     /// Charges for a request, unless the neighbour has asked for too much already.

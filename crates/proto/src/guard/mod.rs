@@ -8,8 +8,10 @@ mod budget;
 mod conduct;
 mod quarantine;
 mod scrutiny;
+mod sponsors;
 
 pub(crate) use budget::{Budgets, Opening};
 pub(crate) use conduct::{Conduct, Request};
 pub(crate) use quarantine::Quarantines;
 pub(crate) use scrutiny::Offer;
+pub use sponsors::Sponsors;

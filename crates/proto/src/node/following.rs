@@ -115,9 +115,14 @@ impl Node {
             );
             self.replica.remember(sealed);
         }
+        self.review_leaves(&seal);
         self.settle_offers(&manifest);
-        let reshapes =
-            |amendment| !matches!(amendment, &Amendment::Terms(_) | &Amendment::Sponsor { .. });
+        let reshapes = |amendment| {
+            !matches!(
+                amendment,
+                &Amendment::Terms(_) | &Amendment::Sponsor { .. } | &Amendment::Alarm
+            )
+        };
         if seal.amendments.iter().any(reshapes) {
             self.replan();
         }

@@ -4,7 +4,7 @@ use super::Node;
 use crate::guard::{Budgets, Offer, Opening, Request};
 use crate::outbox::MAX_OFFERED;
 use crate::relay::{Source, Sum};
-use crate::{Link, Message, Parcel, Rejection, Round, StationId, Terms};
+use crate::{Amendment, Entry, Link, Message, Parcel, Rejection, Round, Seal, StationId, Terms};
 
 impl Node {
     /// Records a message that no honest station would have sent.
@@ -39,11 +39,51 @@ impl Node {
             return Err(Rejection::Forbidden("a leaf that speaks for another origin"));
         }
         // An update is offered again only after its last round has been sealed without it.
-        let ledger = &self.chain.books().ledger;
-        if parcel.round > self.chain.round() && ids().any(|id| ledger.contains(id)) {
+        // A relay cannot answer for a leaf, which may have offered it through another parent too.
+        let (ledger, roster) = (&self.chain.books().ledger, self.chain.roster());
+        let mut vouched = ids().filter(|id| id.origin == peer || roster.is_trusted(id.origin));
+        if parcel.round > self.chain.round() && vouched.any(|id| ledger.contains(id)) {
             return Err(Rejection::Forbidden("an offer of an update that is sealed already"));
         }
         Ok(())
+    }
+
+    /// The leader is told of a leaf that uses a parent other than its sponsor.
+    pub(super) fn note_child(&mut self, child: StationId) {
+        let sponsor = self.chain.books().sponsors.of(child);
+        if !self.chain.roster().is_trusted(child) && sponsor != Some(self.me) {
+            self.conduct.note_adoption(self.now, child);
+        }
+    }
+
+    /// Looks at why a relay's sum could not be held. A repair can bring a whole branch's sum twice.
+    /// If only partly trusted stations' updates came twice, they will have used two parents.
+    pub(super) fn look_for_double_offers(&mut self, from: StationId, round: Round, sum: &[Entry]) {
+        let (ledger, roster) = (&self.chain.books().ledger, self.chain.roster());
+        let is_trusted = |entry: &&Entry| roster.is_trusted(entry.id.origin);
+        let of_trusted: Vec<_> = sum.iter().filter(is_trusted).copied().collect();
+        if roster.is_trusted(from) && !self.relay.clashes(round, &of_trusted, ledger) {
+            self.conduct.note_spoiled_sum(self.now);
+        }
+    }
+
+    /// Takes note of a seal's sponsors, and keeps back the leaves' offers that it has made unfit to add
+    /// to honest ones.
+    pub(super) fn review_leaves(&mut self, seal: &Seal) {
+        let (chain, me) = (&self.chain, self.me);
+        for amendment in &seal.amendments {
+            match *amendment {
+                Amendment::Sponsor { leaf, sponsor } if sponsor == me => {
+                    self.conduct.settle_adoption(leaf);
+                }
+                _ => {}
+            }
+        }
+        self.relay.withhold(|child, manifest| {
+            let is_sealed = |entry: &Entry| chain.books().ledger.contains(entry.id);
+            !chain.roster().is_trusted(child)
+                && (!chain.may_take(me, child) || manifest.iter().any(is_sealed))
+        });
     }
 
     /// Holds a child's sum, if its origins can pay for it.

@@ -261,9 +261,7 @@ impl Node {
 
     pub(super) fn offer(&mut self, round: Round) {
         let has_taker = match self.uplink.parent().map(|parent| parent.station) {
-            Some(parent) => {
-                self.chain.roster().is_trusted(self.me) || self.chain.sponsors(parent, self.me)
-            }
+            Some(parent) => self.chain.may_take(parent, self.me),
             None => self.sealer().is_some_and(|sealer| round > sealer.tip().round()),
         };
         let offered = self.relay.get(round).is_some_and(|open| open.holds_origin(self.me));

@@ -56,14 +56,13 @@ impl Node {
     }
 
     fn hold_inward(&mut self, peer: StationId, parcel: Parcel) -> Result<bool, Rejection> {
-        // Only its sponsor hears a leaf, or judges it: it may have been a relay when it made the parcel.
-        if !self.chain.roster().is_trusted(peer) && !self.chain.sponsors(self.me, peer) {
-            return Ok(false);
-        }
-        self.check_names(peer, &parcel)?;
+        self.note_child(peer);
         let (round, manifest) = (parcel.round, &parcel.manifest);
+        // What cannot be taken is not judged: a leaf may have been a relay when it made the parcel.
         let proposed = self.sealer().is_some_and(|sealer| round <= sealer.tip().round());
-        let Some(terms) = self.chain.terms(round).filter(|_| !proposed) else { return Ok(false) };
+        let takes = !proposed && self.chain.may_take(self.me, peer);
+        let Some(terms) = self.chain.terms(round).filter(|_| takes) else { return Ok(false) };
+        self.check_names(peer, &parcel)?;
         let sum = self.unpack(&parcel)?;
         self.check(&sum, &terms)?;
 
@@ -139,6 +138,8 @@ impl Node {
         let held = self.relay.add(round, source, sum, &self.chain.books().ledger);
         if held {
             self.effects.event(Event::Heard { from, round, manifest });
+        } else if source != Source::Parent {
+            self.look_for_double_offers(from, round, &manifest);
         }
         held
     }

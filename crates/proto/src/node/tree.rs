@@ -14,10 +14,6 @@ use crate::{
 /// The longest rounds that a partly trusted station can ask for. It might be pretending.
 const LEAF_MAY_ASK: Micros = 200 * MS;
 
-/// How long a partly trusted station has to go back to its sponsor before a new one is asked for. One
-/// lost packet can make a parent seem silent for about this long.
-const SECOND_THOUGHTS: Micros = 250 * MS;
-
 impl Node {
     pub(super) fn is_parent(&self, peer: StationId, edge: EdgeId) -> bool {
         self.uplink.parent().is_some_and(|parent| parent.station == peer && parent.edge == edge)
@@ -48,11 +44,13 @@ impl Node {
 
     /// What this branch tells the leader.
     pub(super) fn report(&self) -> Report {
+        let adopted = self.conduct.adopted(self.now).take(MAX_REPORTED);
         let mut report = Report {
             reach: 1,
             survey: Survey::of(Sample { loop_s: self.cadence.loop_s(), ..self.sample }),
             deserted: self.uplink.deserted().map(|relay| (relay, self.me)).into_iter().collect(),
-            adopted: Vec::new(),
+            adopted: adopted.map(|leaf| (leaf, self.me)).collect(),
+            spoiled: self.conduct.has_seen_spoiled_sum(self.now),
             accused: self.conduct.accused(self.now).take(MAX_REPORTED).collect(),
             needs_period: self.strain.need(self.now),
             queueing: self
@@ -61,14 +59,7 @@ impl Node {
                 .map_or(0, |parent| self.links.queueing(parent.station).min(SECOND)),
             waiting: self.outbox.len() > 0,
         };
-        for (id, child) in self.children.present(self.now) {
-            report.merge(&child.report);
-            let sponsor = self.chain.books().sponsors.get(&id).map(|sponsor| sponsor.station);
-            let has_stayed = self.now - child.since >= SECOND_THOUGHTS;
-            if !self.chain.roster().is_trusted(id) && sponsor != Some(self.me) && has_stayed {
-                report.merge(&Report { adopted: vec![(id, self.me)], ..Report::default() });
-            }
-        }
+        self.children.present(self.now).for_each(|(_, child)| report.merge(&child.report));
         if self.strain.is_choked() {
             // The children's needs are our doing, and will pass when they leave.
             report.needs_period = self.strain.need(self.now);
@@ -101,14 +92,7 @@ impl Node {
         guest.note_ping(self.now, ping.sent_at);
         match (ping.tie, &mut guest.child) {
             (Some((edge, report)), Some(child)) if child.edge == edge => {
-                // A leaf cannot offer until the leader has heard of its move, so that news does not wait.
-                let trusted = self.chain.roster().is_trusted(peer);
-                let is_new = |pair| !child.report.adopted.contains(pair);
-                let adopts = trusted && report.adopted.iter().any(is_new);
-                if let Some(parent) = self.uplink.parent().filter(|_| adopts) {
-                    self.links.ping_soon(parent.station);
-                }
-                child.report = if trusted {
+                child.report = if self.chain.roster().is_trusted(peer) {
                     *report
                 } else if report.survey.stations() <= 1 {
                     let needs_period = report.needs_period.min(LEAF_MAY_ASK);
@@ -121,6 +105,7 @@ impl Node {
                         .reject(peer, Rejection::Forbidden("a leaf that reports for others"));
                     Report { reach: 1, ..Report::default() }
                 };
+                self.note_child(peer);
             }
             _ => self.children.release(peer, &mut self.effects),
         }
@@ -135,7 +120,7 @@ impl Node {
         edge: EdgeId,
         round: Round,
     ) -> Result<(), Rejection> {
-        let child = self.is_serving().then(|| Child::new(self.now, edge, round));
+        let child = self.is_serving().then(|| Child::new(edge, round));
         self.children.guests.entry(peer).and_modify(|guest| guest.child = child);
         self.relay.forget_child(peer);
         Ok(())
@@ -170,7 +155,10 @@ impl Node {
         }
         let pulse = to.and_then(|parent| self.links.answer(parent)).map(|answer| &answer.pulse);
         self.schedule = pulse.and_then(|pulse| pulse.schedule).or(self.schedule);
-        self.relay.forget_parent(pulse.is_some_and(|pulse| pulse.rooted && pulse.path.len() == 1));
+        // A leaf that sent an offer twice would look like a liar.
+        let trusted = self.chain.roster().is_trusted(self.me);
+        let to_leader = pulse.is_some_and(|pulse| pulse.rooted && pulse.path.len() == 1);
+        self.relay.forget_parent(trusted && to_leader);
         if let Some(parent) = self.uplink.attach(self.now, to) {
             let attach = Message::Attach { edge: parent.edge, round: self.chain.round() };
             self.effects.send(Link::Out(parent.station), attach);
@@ -179,7 +167,7 @@ impl Node {
         self.asked.clear();
         self.strain.forget_parent();
         self.cadence.forget_misses();
-        if !self.chain.roster().is_trusted(self.me) {
+        if !trusted {
             self.budgets.forget(self.me);
         }
         self.effects.event(Event::Parent { parent: to, reason });

@@ -235,3 +235,22 @@ fn check_same_run(joined: &Genesis, invited: &Genesis) -> Result<()> {
     }
     Err(Error::Differs(differences))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_loopback_address_is_listened_on_as_it_is() {
+        let cases = [
+            ("ash.example.org:7420", "0.0.0.0:7420"),
+            ("[2001:db8::1]:7420", "[::]:7420"),
+            ("127.0.0.1:7420", "127.0.0.1:7420"),
+            ("localhost:7420", "localhost:7420"),
+            ("[::1]:7420", "[::1]:7420"),
+        ];
+        for (on_roster, listened_on) in cases {
+            assert_eq!(on_all_addresses(on_roster), listened_on);
+        }
+    }
+}

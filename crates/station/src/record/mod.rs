@@ -6,6 +6,8 @@ mod json;
 mod query;
 mod reader;
 mod recorder;
+#[cfg(test)]
+mod tests;
 
 use std::path::{Path, PathBuf};
 

@@ -121,3 +121,29 @@ fn group_by_cause(now: Micros, mut repairs: Vec<(StationId, (Micros, Repair))>) 
     lines.iter_mut().for_each(|line| line.stations.sort());
     lines
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn children_that_lost_one_parent_together_make_one_line() {
+        let repair = |station, at_s, from, silence_ms| {
+            let (from, to) = (StationId(from), Some(StationId(0)));
+            let repair = Repair { from, to, reason: String::new(), silence_ms };
+            (StationId(station), (at_s * relaywood_proto::SECOND, repair))
+        };
+        let repairs = [
+            repair(5, 10, 1, 300),
+            repair(6, 11, 1, 200),
+            repair(7, 11, 2, 100),
+            repair(8, 2, 1, 900),
+        ];
+        let lines = group_by_cause(12 * relaywood_proto::SECOND, repairs.into());
+        let brief = |line: &Repairs| {
+            (line.from.0, Vec::from_iter(line.stations.iter().map(|id| id.0)), line.silence_ms)
+        };
+        let expected = [(1, vec![5, 6], 300), (2, vec![7], 100), (1, vec![8], 900)];
+        assert_eq!(Vec::from_iter(lines.iter().map(brief)), expected);
+    }
+}

@@ -1,0 +1,91 @@
+//! Records that are written, harmed and read back.
+
+use std::fs;
+
+use relaywood_proto::{self as proto, Event, Genesis, Roster, Settings, Trust};
+
+use super::*;
+use crate::{Config, Identity};
+
+fn config(folder: &tempfile::TempDir) -> Config {
+    let identity = Identity::generate();
+    let roster = Roster(vec![proto::Station {
+        name: "ash".to_owned(),
+        key: identity.public_key(),
+        region: 0,
+        address: Some("127.0.0.1:1".to_owned()),
+        link_mbit: 100.0,
+        trust: Trust::Full,
+    }]);
+    let settings = Settings::new(&[1.0; 8], &[[8, 1]], &roster, 0.1, 600.0);
+    let genesis = Genesis::new("record".to_owned(), settings, roster, &[1.0; 8], |_| true);
+    let [state, record] = ["state", "record"].map(|name| folder.path().join(name));
+    Config::new(genesis.into(), identity, state, record)
+}
+
+/// Writes one start's file, with a frame for each round's step, and gives its path.
+fn write_steps(config: &Config, rounds: std::ops::Range<u64>) -> PathBuf {
+    let mut recorder = Recorder::start(config, StationId(0), Incarnation(1)).unwrap();
+    for round in rounds {
+        recorder.add(&Event::Stepped { round: Round(round), moved: 1.0 });
+        recorder.flush().unwrap();
+    }
+    files(&config.record).unwrap().pop().unwrap().1
+}
+
+/// The round of each step that is read, and none for each error.
+fn read_steps(config: &Config) -> Vec<Option<u64>> {
+    let step = |line: Result<Line>| match line.map(|line| line.fact) {
+        Ok(Fact::Stepped { round, .. }) => Some(Some(round.0)),
+        Ok(_) => None,
+        Err(_) => Some(None),
+    };
+    Reader::open(&config.record).unwrap().filter_map(step).collect()
+}
+
+#[test]
+fn an_unfinished_write_ends_its_file_without_an_error() {
+    let folder = tempfile::tempdir().unwrap();
+    let config = config(&folder);
+    let path = write_steps(&config, 1..4);
+    let bytes = fs::read(&path).unwrap();
+    fs::write(&path, &bytes[..bytes.len() - 1]).unwrap();
+    write_steps(&config, 4..5);
+    assert_eq!(read_steps(&config), [Some(1), Some(2), Some(4)]);
+}
+
+#[test]
+fn damage_is_reported_once_and_the_next_file_is_still_read() {
+    let folder = tempfile::tempdir().unwrap();
+    let config = config(&folder);
+    let path = write_steps(&config, 1..4);
+    let mut bytes = fs::read(&path).unwrap();
+    *bytes.last_mut().unwrap() ^= 1;
+    fs::write(&path, bytes).unwrap();
+    write_steps(&config, 4..5);
+    assert_eq!(read_steps(&config), [Some(1), Some(2), None, Some(4)]);
+}
+
+#[test]
+fn a_flood_of_rejections_takes_few_lines_and_is_counted_in_full() {
+    let folder = tempfile::tempdir().unwrap();
+    let config = config(&folder);
+    let began = std::time::Instant::now();
+    let mut recorder = Recorder::start(&config, StationId(0), Incarnation(1)).unwrap();
+    for _ in 0..10_000 {
+        let reason = Rejection::Malformed("noise");
+        recorder.add(&Event::Rejected { peer: StationId(1), reason });
+        recorder.flush().unwrap();
+    }
+    recorder.stop().unwrap();
+    // Ten a second, besides the first and the one at the stop.
+    let most_lines = 2 + began.elapsed().as_millis() as usize / 100;
+
+    let count = |line: Result<Line>| match line.unwrap().fact {
+        Fact::Rejected { count, .. } => Some(count),
+        _ => None,
+    };
+    let counts: Vec<u32> = Reader::open(&config.record).unwrap().filter_map(count).collect();
+    assert_eq!(counts.iter().sum::<u32>(), 10_000);
+    assert!(counts.len() <= most_lines, "{counts:?}");
+}

@@ -18,6 +18,8 @@ pub(crate) struct Disk {
     copies: Vec<(Micros, Files)>,
     /// No write that is begun before this time is synced before it.
     pub stalled_until: Micros,
+    /// How long each sync takes, and until when.
+    pub slow: (Micros, Micros),
     /// A full disk syncs nothing more, until its station is restarted.
     pub full: bool,
 }
@@ -37,7 +39,10 @@ impl Disk {
     /// Begins a write, and says when it will be synced. Files do not wait for each other.
     pub fn begin(&mut self, earliest: Micros, ticket: Ticket, write: Write) -> Micros {
         let queue = self.unsynced.entry(write.file).or_default();
-        let at = earliest.max(self.stalled_until).max(queue.back().map_or(0, |last| last.0));
+        let (last, (each, slow_until)) = (queue.back().map_or(0, |last| last.0), self.slow);
+        // A write cannot join a sync that has begun.
+        let slowed = if last - each >= earliest { last } else { last.max(earliest) + each };
+        let at = slowed.min(slow_until).max(earliest).max(self.stalled_until).max(last);
         queue.push_back((at, ticket, write));
         at
     }

@@ -32,6 +32,8 @@ pub enum Target {
     Region,
     /// The leader.
     Leader,
+    /// A member of the council that does not lead.
+    Follower,
     /// So many members of the council at random.
     Members(usize),
     /// A station that has children, and is not the leader.
@@ -108,6 +110,8 @@ pub enum Harm {
     SlowLink(f32),
     /// The station's syncs do not end until the fault does.
     SlowDisk,
+    /// The station's disk works, but takes this long for each sync. Writes that wait share the next one.
+    SlowSync(Micros),
     /// The station's syncs never end. It runs on, and is restarted afterwards with room to spare.
     FullDisk,
     /// The station's clock leaps forward by the fault's span.
@@ -149,6 +153,13 @@ impl Fault {
         faults.retain(|fault| fault.at < span);
         faults.sort_by_key(|fault| fault.at);
         faults
+    }
+
+    /// A disk that is slow without stopping, for some of the first `span` of a run.
+    pub(crate) fn draw_slow_sync(dice: &mut Dice, span: Micros) -> Fault {
+        let target = if dice.random() { Target::Leader } else { Target::draw(dice) };
+        let harm = Harm::SlowSync(log_uniform(dice, 0.05e6, 3e6) as Micros);
+        Fault { at: dice.random_range(0..span), span: dice.random_range(0..span), target, harm }
     }
 }
 

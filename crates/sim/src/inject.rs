@@ -60,6 +60,10 @@ impl World {
             Target::Leader => {
                 statuses.iter().filter(|(_, status)| status.leading).map(|(id, _)| *id).collect()
             }
+            Target::Follower => {
+                let followers = statuses.iter().filter(|(_, s)| s.member && !s.leading);
+                followers.map(|(id, _)| *id).choose_multiple(dice, 1)
+            }
             Target::Members(count) => {
                 let members = statuses.iter().filter(|(_, status)| status.member);
                 members.map(|(id, _)| *id).choose_multiple(dice, *count)
@@ -108,6 +112,7 @@ impl World {
             Harm::Pause => process.paused_until = process.paused_until.max(until),
             Harm::SlowLink(mbit) => self.network.slow_down(id, mbit, until),
             Harm::SlowDisk => host.disk.stalled_until = until,
+            Harm::SlowSync(each) => host.disk.slow = (each, until),
             Harm::FullDisk => {
                 host.disk.full = true;
                 let harm = Harm::Crash { loss: Loss::Unsynced, silent: false };

@@ -15,6 +15,7 @@ mod agenda;
 mod attack;
 mod check;
 mod clock;
+mod cost;
 mod disk;
 mod fault;
 mod happening;
@@ -32,6 +33,7 @@ mod world;
 
 pub use attack::Attack;
 pub use check::Violation;
+pub use cost::Cost;
 pub use fault::{Fault, Harm, Loss, Moment, Target};
 pub use happening::{Happening, Phase};
 pub use operator::Operator;

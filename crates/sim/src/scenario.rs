@@ -131,6 +131,10 @@ impl Scenario {
         if dice.random_ratio(1, 5) && scenario.settings.planned_s > 1000.0 {
             scenario.operator = Some(Operator::draw(dice, &scenario));
         }
+        // It is drawn last, so that each seed keeps the other faults that it has always had.
+        if dice.random_ratio(1, 4) {
+            scenario.faults.push(Fault::draw_slow_sync(dice, scenario.calm_at));
+        }
         scenario
     }
 

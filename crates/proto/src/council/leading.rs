@@ -14,6 +14,8 @@ use crate::{Amendment, Chain, Link, Micros, SECOND, Settings, StationId, encode}
 /// Each round puts an entry and a notice of commit on a member's link, so this is three rounds' worth.
 const SLOW_BACKLOG: u32 = 6;
 const SPARED_REVIEWS: u32 = 10;
+/// A member whose disk is further behind than this will soon be sent no more entries.
+const FED_AHEAD: u64 = 32;
 
 /// One term as leader.
 pub(super) struct Office {
@@ -45,15 +47,17 @@ impl Council {
 
     /// Whether this leader has committed an entry of its own, and so knows all that came before.
     pub fn is_established(&self) -> bool {
-        self.leading_term() == Some(self.log().applied.position.term)
+        self.leading_term() == Some(self.log().committed().term)
     }
 
     /// Whether Raft is taking every committed seal to this member as it goes.
     pub fn feeds(&self, member: StationId) -> bool {
         let progress = self.raft.raft.prs().get(raft_id(member)).filter(|_| self.is_established());
+        let committed = self.log().committed().index;
         progress.is_some_and(|progress| {
             progress.state == ProgressState::Replicate
-                && progress.next_idx > self.log().applied.position.index
+                && progress.next_idx > committed
+                && progress.matched + FED_AHEAD >= committed
         })
     }
 

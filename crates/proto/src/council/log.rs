@@ -32,7 +32,7 @@ enum Record {
 pub(super) struct Log {
     /// What stands for the entries that have been dropped.
     pub base: Base,
-    /// The same, for every entry that Raft has handed over as committed.
+    /// The same, for every entry that is committed and on our own disk too.
     pub applied: Base,
     entries: VecDeque<Entry>,
     hard: HardState,
@@ -81,6 +81,21 @@ impl Log {
 
     pub fn last(&self) -> Position {
         self.entries.back().map_or(self.base.position, |entry| entry.position)
+    }
+
+    /// The last entry that is known to be committed. It may not be on our own disk yet.
+    pub fn committed(&self) -> Position {
+        self.get(self.hard.commit).map_or(self.base.position, |entry| entry.position)
+    }
+
+    /// The last round that is sealed by then.
+    pub fn committed_round(&self) -> Round {
+        let unapplied = self.applied.position.index + 1..=self.hard.commit;
+        let round = |index| match self.get(index)?.purpose {
+            Purpose::Seal(round) => Some(round),
+            _ => None,
+        };
+        unapplied.rev().find_map(round).unwrap_or(self.applied.round)
     }
 
     pub fn get(&self, index: u64) -> Option<&Entry> {

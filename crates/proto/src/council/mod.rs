@@ -139,7 +139,7 @@ impl Council {
 
     /// The last round that this member knows to be committed.
     pub fn committed_round(&self) -> Round {
-        self.log().applied.round
+        self.log().committed_round()
     }
 
     pub fn is_voting(&self) -> bool {
@@ -151,9 +151,10 @@ impl Council {
         Some(self.offered.as_ref()?.1.base.as_ref()?.round)
     }
 
-    /// The oldest committed proposal that the node has not taken yet.
+    /// The oldest committed proposal that the node has not taken yet. A majority has it on disk, so it
+    /// does not wait for our own, as the library would.
     pub fn peek_committed(&mut self) -> Option<(Round, Bytes)> {
-        while self.delivered < self.log().applied.position.index {
+        while self.delivered < self.log().committed().index {
             if let Some(Entry { purpose: Purpose::Seal(round), data, .. }) =
                 self.log().get(self.delivered + 1)
             {

@@ -12,15 +12,14 @@ use crate::{File, Micros, Ticket};
 
 /// A member with this many writes that have not finished takes no more entries.
 const MAX_UNSYNCED: usize = 256;
+/// A leader makes way when its disk is this many entries behind: changes of seats do wait for it.
+const MAX_DISK_LAG: u64 = 64;
 
 /// One batch of Raft's work, waiting for the disk.
 struct Unsynced {
     ticket: Option<Ticket>,
     since: Micros,
     number: u64,
-    /// The log's last index at the time, and how long the other members took to commit that far.
-    index: u64,
-    others_took: Option<Micros>,
     messages: Vec<eraftpb::Message>,
 }
 
@@ -75,18 +74,16 @@ impl Council {
         }
     }
 
-    /// Whether this member should leave the lead to another. A leader does so only if the others' disks
-    /// are much faster than its own: when all are slow, an election would only add to the delay.
-    pub(super) fn disk_is_stuck(&mut self, now: Micros, timeout: Micros) -> bool {
-        let committed = self.raft.raft.raft_log.committed;
-        for batch in self.writes.unsynced.iter_mut().take_while(|batch| batch.index <= committed) {
-            batch.others_took.get_or_insert(now - batch.since);
+    /// Whether this member should leave the lead to another. Seals commit without the leader's disk, so
+    /// a leader goes only when the others are far ahead of it. When all are slow, it stays.
+    pub(super) fn disk_is_stuck(&self, now: Micros, timeout: Micros) -> bool {
+        let log = &self.raft.raft.raft_log;
+        match self.leading_term() {
+            Some(_) => log.committed > log.persisted + MAX_DISK_LAG,
+            None => {
+                self.writes.unsynced.front().is_some_and(|batch| now - batch.since > 8 * timeout)
+            }
         }
-        let leads = self.leading_term().is_some();
-        self.writes.unsynced.front().is_some_and(|batch| {
-            let usual = if leads { batch.others_took } else { Some(0) };
-            usual.is_some_and(|usual| now - batch.since > 8 * timeout.max(usual))
-        })
     }
 
     fn take_ready(&mut self, now: Micros, effects: &mut Effects) {
@@ -117,8 +114,6 @@ impl Council {
                 ticket,
                 since: now,
                 number: ready.number(),
-                index: self.raft.raft.raft_log.last_index(),
-                others_took: None,
                 messages,
             }),
         }

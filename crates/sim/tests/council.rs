@@ -125,3 +125,23 @@ fn rounds_are_still_sealed_when_every_disk_takes_seconds_to_sync() {
         }
     }
 }
+
+/// All restart. 0 has the longest log, tells the others so, and loses it, while their disks stall. They
+/// must not wait for that log as patiently as if their disks were still slow.
+#[test]
+fn one_stall_of_the_disks_does_not_slow_the_elections_that_follow() {
+    for wiped_ms in (6_200..6_800).step_by(50) {
+        let faults = vec![
+            fault(5_000, 6_000, &[1, 2], Harm::Crash { loss: Loss::Unsynced, silent: true }),
+            fault(5_500, 6_000, &[0], crash(Loss::Unsynced)),
+            fault(wiped_ms, 11_000, &[0], crash(Loss::Everything)),
+            fault(6_001, 11_000, &[1, 2], Harm::SlowDisk),
+        ];
+        let mut world = council_of(3, faults);
+        world.run_until(11 * SECOND).unwrap();
+        let round = world.record().round();
+        world.run_until(25 * SECOND).unwrap();
+        assert!(world.record().round() > round, "no seal after a wipe at {wiped_ms} ms");
+        world.run().unwrap();
+    }
+}

@@ -33,7 +33,6 @@ impl Council {
         self.timer.last_leader = leader.or(self.timer.last_leader);
         self.timer.leaderless_since =
             leader.is_none().then(|| self.timer.leaderless_since.unwrap_or(now));
-        // Without a leader nothing is written, so a figure from a stall would never be corrected.
         let sync = self.writes.usual_sync().min(SECOND);
         let measured = 2 * around.round_trip + 3 * sync + 50 * MS;
         // If elections keep failing, something is slower than was measured.

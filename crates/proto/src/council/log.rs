@@ -136,9 +136,14 @@ impl Log {
         // Other commits can be learnt again, but this kind says who may be asked.
         let mut passed = (committed..self.hard.commit).filter_map(|index| self.get(index + 1));
         if !records.is_empty() || passed.any(|entry| matches!(entry.purpose, Purpose::Seat(_))) {
-            records.push(record(Record::Commit(self.hard.commit)));
+            records.push(self.commit_record());
         }
         records
+    }
+
+    /// A record that is true at any time.
+    pub fn commit_record(&self) -> Bytes {
+        record(Record::Commit(self.hard.commit))
     }
 
     /// Drops entries up to `index`, as far as their rounds are no later than `round`.

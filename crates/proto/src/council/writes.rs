@@ -8,7 +8,7 @@ use super::Council;
 use super::wire::{Base, Entry, Purpose};
 use crate::effects::Effects;
 use crate::schedule::Recent;
-use crate::{File, Micros, Ticket};
+use crate::{File, Micros, SECOND, Ticket};
 
 /// A member with this many writes that have not finished takes no more entries.
 const MAX_UNSYNCED: usize = 256;
@@ -65,8 +65,21 @@ impl Council {
         }
     }
 
+    /// Writes something, if the last write was slow and is no longer news. Without a leader nothing else
+    /// is written, and the timeouts would be fitted to a stall long after it had ended.
+    fn time_the_disk(&mut self, now: Micros, effects: &mut Effects) {
+        let Writes { unsynced, latest_sync, sync_timed_at, .. } = &mut self.writes;
+        let is_stale = *latest_sync > SECOND / 4 && now - *sync_timed_at > SECOND;
+        if is_stale && unsynced.is_empty() && self.raft.raft.leader_id == 0 {
+            let ticket =
+                Some(effects.append(File::Council, vec![self.raft.store().commit_record()]));
+            unsynced.push_back(Unsynced { ticket, since: now, number: 0, messages: Vec::new() });
+        }
+    }
+
     /// Hands Raft's work to the disk, and sends what the disk no longer holds up.
     pub(super) fn advance_writes(&mut self, now: Micros, effects: &mut Effects) {
+        self.time_the_disk(now, effects);
         while self.finish_synced(effects) || self.raft.has_ready() {
             if self.raft.has_ready() {
                 self.take_ready(now, effects);

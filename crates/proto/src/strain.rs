@@ -80,7 +80,8 @@ impl Strain {
         }
     }
 
-    fn rest(&mut self, now: Micros) {
+    /// Takes the link to be too slow for relaying or leading.
+    pub fn rest(&mut self, now: Micros) {
         if !self.is_resting(now) {
             let recurs = self.resting_until.is_some_and(|until| now < until + 4 * REST);
             self.rests = if recurs { self.rests + 1 } else { 0 };

@@ -63,6 +63,9 @@ impl Council {
             self.timer.ticked_at = now;
             effects.is_due(now, now + tick);
             let disk_is_stuck = self.disk_is_stuck(now, timeout);
+            if let Some(office) = &mut self.office {
+                office.pace.tick(tick, self.me, self.raft.store());
+            }
             let needed = self.log().applied.voters.len() == 1
                 || self.timer.leaderless_since.is_some_and(|since| now - since > 8 * timeout);
             let fit = self.is_voting()
@@ -82,6 +85,8 @@ impl Council {
             if stood && raft.leader_id == 0 {
                 turn += self.nonce.rotate_right(4 * (raft.term % 16) as u32) as usize % 16;
             }
+            // A pre-vote protects a leader that still lives, and this one has said that it does not.
+            raft.pre_vote = rank > 0 || self.resigned_term != Some(raft.term);
             // A lone voter wins at once, and the library would panic if its log were not synced.
             let stands = fit && raft.raft_log.persisted == raft.raft_log.last_index();
             raft.set_randomized_election_timeout(if stands { turn } else { usize::MAX - 1 });

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use raft::{ProgressState, SnapshotStatus, StateRole};
 
+use super::handover::Pace;
 use super::seats::{Move, Watch};
 use super::wire::{Body, Position, Purpose, raft_id};
 use super::{Council, send};
@@ -21,6 +22,7 @@ const FED_AHEAD: u64 = 32;
 pub(super) struct Office {
     term: u64,
     pub watch: Watch,
+    pub pace: Pace,
     /// Members that are rejoining, each with its nonce and the entry that must commit first.
     admissions: BTreeMap<StationId, Admission>,
     reviewed_at: Micros,
@@ -70,13 +72,13 @@ impl Council {
     /// Returns whether Raft took the proposal.
     pub fn propose(&mut self, proposal: &Proposal) -> bool {
         let purpose = Purpose::Seal(proposal.seal.round);
-        self.leading_term().is_some()
-            && self.raft.propose(encode(&purpose), encode(proposal)).is_ok()
-    }
-
-    /// Gives up the lead.
-    pub fn resign(&mut self) {
-        self.raft.raft.become_follower(self.raft.raft.term, 0);
+        let taken = self.leading_term().is_some()
+            && self.raft.propose(encode(&purpose), encode(proposal)).is_ok();
+        if let Some(office) = self.office.as_mut().filter(|_| taken) {
+            let index = self.raft.raft.raft_log.last_index();
+            office.pace.note_proposal(index, proposal.seal.period_us.into());
+        }
+        taken
     }
 
     /// Takes one step towards a full council of live members. Some steps are for a seal to make.
@@ -136,9 +138,13 @@ impl Council {
     ) {
         let term = self.leading_term();
         if self.office.as_ref().map(|office| office.term) != term {
+            if let Some(old) = self.office.as_ref().filter(|old| old.term == self.raft.raft.term) {
+                self.announce_resignation(old.term, effects);
+            }
             let office = |term| Office {
                 term,
                 watch: Watch::default(),
+                pace: Pace::new(self.resigned_term == Some(term - 1)),
                 admissions: BTreeMap::new(),
                 reviewed_at: now,
                 spared: BTreeMap::new(),

@@ -9,10 +9,12 @@
 //! | `writes` | nothing is promised before it is on the disk |
 //! | `rejoin` | earning the vote back after a start |
 //! | `leading` | what only a leader does |
+//! | `handover` | when a leader makes way for another |
 //! | `seats` | who sits, and how a member is replaced |
 //! | `log`, `wire` | the log and the messages, in our own encoding |
 
 mod election;
+mod handover;
 mod leading;
 mod log;
 mod rejoin;
@@ -62,6 +64,8 @@ pub(crate) struct Council {
     office: Option<Office>,
     writes: Writes,
     timer: Timer,
+    /// The last term whose leader is known to have resigned.
+    resigned_term: Option<u64>,
     /// A leader's snapshot. It is taken once our own checkpoints cover it.
     offered: Option<(StationId, RaftMessage)>,
     /// The last entry that the node has taken.
@@ -82,8 +86,12 @@ pub(crate) fn answer_without_seat(
 }
 
 fn send(to: StationId, body: Body, effects: &mut Effects) {
-    // Raft's messages keep to the connection that their sender dialled, and so stay in order.
-    let link = if matches!(body, Body::Standing { .. }) { Link::In(to) } else { Link::Out(to) };
+    let link = match body {
+        // A leader that resigns closes the connections on which its entries queue.
+        Body::Standing { .. } | Body::Resigned { .. } => Link::In(to),
+        // Raft's messages keep to the connection that their sender dialled, and so stay in order.
+        _ => Link::Out(to),
+    };
     effects.send(link, Message::Council(CouncilMessage(body)));
 }
 
@@ -122,6 +130,7 @@ impl Council {
             office: None,
             writes: Writes::new(now),
             timer: Timer::new(now),
+            resigned_term: None,
             offered: None,
             delivered,
             retained: (round, round),
@@ -194,6 +203,7 @@ impl Council {
                 self.raise_term(barrier.term);
                 self.rejoin = Rejoin::Behind { floor: barrier, admitted: true, since: now };
             }
+            (Body::Resigned { term }, _) => self.handle_resignation(now, from, term),
             (Body::Raft(message), Rejoin::Behind { .. } | Rejoin::Done) => self.step(from, message),
             _ => {}
         }
@@ -204,12 +214,20 @@ impl Council {
             Some(MessageType::MsgRequestVote | MessageType::MsgRequestPreVote) => {
                 self.rejoin.may_vote_for(message.log)
             }
+            // The resignation has overtaken it, and it would put off the election.
+            Some(MessageType::MsgAppend) if self.resigned_term == Some(message.term) => false,
             Some(MessageType::MsgAppend) => {
                 self.log().len() < MAX_ENTRIES && self.writes.has_room()
             }
             // It can only be from before our restart, and the library would panic.
             Some(MessageType::MsgHeartbeat) => {
                 message.commit.index <= self.raft.raft.raft_log.last_index()
+            }
+            Some(MessageType::MsgHeartbeatResponse) => {
+                if let Some(office) = &mut self.office {
+                    office.pace.note_receipt(from, message.log.index);
+                }
+                true
             }
             Some(MessageType::MsgSnapshot) => {
                 // An earlier offer is kept, or we would chase a moving target.
@@ -247,7 +265,11 @@ impl Council {
     }
 
     fn send_raft(&mut self, messages: Vec<eraftpb::Message>, effects: &mut Effects) {
-        for message in messages {
+        for mut message in messages {
+            // The library leaves this field unused. It tells the leader what has arrived, synced or not.
+            if message.msg_type == MessageType::MsgHeartbeatResponse {
+                message.index = self.log().last().index;
+            }
             let Some(to) = station_of(message.to) else { continue };
             // Heartbeats overtake appends, and each answer to one makes a probing leader send again.
             let progress = self.raft.raft.prs().get(message.to);

@@ -32,6 +32,10 @@ pub(super) enum Body {
         nonce: u64,
         barrier: Position,
     },
+    /// From the leader of `term`, which has given up the lead.
+    Resigned {
+        term: u64,
+    },
 }
 
 /// A place in the log. A later term outranks a higher index.

@@ -71,6 +71,10 @@ impl Node {
     pub(super) fn advance_council(&mut self) {
         self.found_council();
         self.take_or_leave_seat();
+        // A synchronous step's sums all queue at once, on any link.
+        if self.council.as_ref().is_some_and(Council::has_lost_pace) && !self.is_in_lockstep() {
+            self.strain.rest(self.now);
+        }
         if let Some(council) = &mut self.council {
             let roster = self.chain.roster();
             let mut seats = self.chain.books().council.clone();

@@ -1,0 +1,98 @@
+//! When a leader makes way for another, and how the others learn of it at once.
+//!
+//! One measurement decides: do the leader's seals reach a majority as fast as it makes them? Disks have
+//! no part in it, since members say what has *arrived*: no other leader could make their disks faster.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use super::election::ELECTION_TICKS;
+use super::log::Log;
+use super::wire::{Body, raft_id};
+use super::{Council, send};
+use crate::effects::Effects;
+use crate::{Micros, StationId};
+
+/// The seals that must be on time before a leader whose predecessor resigned may do so too. Until then
+/// the trouble is likely to be everyone's, and another election would only add to it.
+const PROBATION: usize = 20;
+
+/// A leader's seals on their way to the other members.
+#[derive(Default)]
+pub(super) struct Pace {
+    /// It runs only while the leader does, since nothing is sent or read in a pause.
+    clock: Micros,
+    /// The entries that a majority has yet to receive, each with the time by which it should have.
+    awaited: VecDeque<(u64, Micros)>,
+    last_due: Micros,
+    /// The last entry that each member says it has received, and when it said so.
+    received: BTreeMap<StationId, (u64, Micros)>,
+    probation: usize,
+    is_lost: bool,
+}
+
+impl Pace {
+    pub fn new(follows_resignation: bool) -> Pace {
+        Pace { probation: if follows_resignation { PROBATION } else { 0 }, ..Pace::default() }
+    }
+
+    /// A seal may take its round's length. Overdue rounds come in a burst, and queue for their turns.
+    pub fn note_proposal(&mut self, index: u64, period: Micros) {
+        self.last_due = (self.clock + period).max(self.last_due + period * 4 / 5);
+        self.awaited.push_back((index, self.last_due));
+    }
+
+    pub fn note_receipt(&mut self, member: StationId, index: u64) {
+        self.received.insert(member, (index, self.clock));
+    }
+
+    /// Lets a tick pass. A seal is late when it is overdue by as long as members wait for a silent leader.
+    pub fn tick(&mut self, tick: Micros, me: StationId, log: &Log) {
+        self.clock += tick;
+        self.note_receipt(me, u64::MAX);
+        let long_ago = self.clock - tick * ELECTION_TICKS as Micros;
+        let voters = &log.applied.voters;
+        let most = |holds: &dyn Fn(&(u64, Micros)) -> bool| {
+            let receipts = voters.iter().filter_map(|id| self.received.get(id));
+            2 * receipts.filter(|receipt| holds(receipt)).count() > voters.len()
+        };
+        let has_arrived =
+            |index| index <= log.committed().index || most(&|(received, _)| *received >= index);
+        let arrived = self.awaited.iter().take_while(|(index, _)| has_arrived(*index)).count();
+        self.awaited.drain(..arrived);
+        self.probation = self.probation.saturating_sub(arrived);
+        let is_late = self.awaited.front().is_some_and(|(_, due)| *due < long_ago);
+        if is_late && self.probation > 0 {
+            self.probation = PROBATION;
+        }
+        // Members that have fallen silent say nothing about our link. Raft deals with that.
+        self.is_lost = is_late && self.probation == 0 && most(&|(_, at)| *at > long_ago);
+    }
+}
+
+impl Council {
+    /// Whether this member leads, and its link cannot get the seals out in time.
+    pub fn has_lost_pace(&self) -> bool {
+        self.office.as_ref().is_some_and(|office| office.pace.is_lost)
+    }
+
+    /// Gives up the lead.
+    pub fn resign(&mut self) {
+        self.raft.raft.become_follower(self.raft.raft.term, 0);
+    }
+
+    /// Tells the others that `term` has no leader any more, so that they need not wait to find out.
+    pub(super) fn announce_resignation(&mut self, term: u64, effects: &mut Effects) {
+        self.resigned_term = Some(term);
+        for member in self.members() {
+            send(member, Body::Resigned { term }, effects);
+        }
+    }
+
+    pub(super) fn handle_resignation(&mut self, now: Micros, from: StationId, term: u64) {
+        if (self.raft.raft.leader_id, self.raft.raft.term) == (raft_id(from), term) {
+            self.handle_disconnected(now, from);
+            self.raft.raft.leader_id = 0;
+            self.resigned_term = Some(term);
+        }
+    }
+}

@@ -1,0 +1,56 @@
+//! One member's slow disk or link must not be everyone's, in virtual time.
+
+use relaywood_proto::{MS, Micros, SECOND};
+use relaywood_sim::{Cost, Fault, Harm, Scenario, Target, World};
+
+const FAULT_AT: Micros = 5 * SECOND;
+const SPAN: Micros = 10 * SECOND;
+
+fn cluster(seed: u64) -> Scenario {
+    let mut scenario = Scenario { seed, ..Scenario::quiet(12, 4) };
+    scenario.set_model(1000, 1);
+    scenario
+}
+
+fn costs(target: Target, harm: Harm) -> [Cost; 2] {
+    let fault = Fault { at: FAULT_AT, span: SPAN, target, harm };
+    [1, 2].map(|seed| Cost::of(cluster(seed), fault.clone()).unwrap())
+}
+
+#[test]
+fn a_slow_disk_on_the_council_delays_no_seal() {
+    for target in [Target::Leader, Target::Follower] {
+        for cost in costs(target, Harm::SlowSync(1500 * MS)) {
+            assert!(cost.new_leader.is_none() && cost.longest_to_victim < 300 * MS, "{cost:?}");
+        }
+    }
+}
+
+#[test]
+fn a_member_whose_disk_has_stopped_still_gets_every_seal_on_time() {
+    for cost in costs(Target::Follower, Harm::SlowDisk) {
+        assert!(cost.longest_to_victim < 300 * MS, "{cost:?}");
+    }
+}
+
+#[test]
+fn a_leader_whose_disk_has_stopped_hands_over_without_an_election_timeout() {
+    for cost in costs(Target::Leader, Harm::SlowDisk) {
+        assert!(cost.new_leader.is_some() && cost.silence < 450 * MS, "{cost:?}");
+    }
+}
+
+#[test]
+fn a_leader_behind_a_slow_link_is_replaced_within_a_second() {
+    for cost in costs(Target::Leader, Harm::SlowLink(0.15)) {
+        assert!(cost.new_leader.is_some_and(|after| after < SECOND), "{cost:?}");
+    }
+}
+
+#[test]
+fn the_lead_stays_put_when_every_disk_turns_slow() {
+    let fault =
+        Fault { at: FAULT_AT, span: SPAN, target: Target::All, harm: Harm::SlowSync(SECOND) };
+    let scenario = Scenario { faults: vec![fault], calm_at: FAULT_AT + SPAN, ..cluster(1) };
+    assert_eq!(World::new(scenario).run().unwrap().elections, 1);
+}

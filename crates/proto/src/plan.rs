@@ -44,6 +44,15 @@ struct Slot {
     send_s: f32,
 }
 
+/// The link that the leader is sure to have. The lead goes to the fastest member that lives, and a
+/// majority does, so a slow member in the minority never sets the pace.
+fn centre_mbit(roster: &Roster, council: &[StationId]) -> f32 {
+    let members = council.iter().filter_map(|id| roster.get(*id));
+    let mut links: Vec<_> = members.map(|station| station.link_mbit).collect();
+    links.sort_by(f32::total_cmp);
+    links.get(links.len() / 2).map_or(1e6, |mbit| mbit.min(1e6))
+}
+
 impl Plan {
     /// Plans the tree. Benched stations, and those that may not relay, become leaves.
     pub fn new(
@@ -55,8 +64,7 @@ impl Plan {
         let (mut relays, leaves): (Vec<_>, Vec<_>) = (roster.by_link().into_iter())
             .partition(|id| roster.may_relay(*id) && !benched.contains(id));
         relays.sort_by_key(|id| !council.contains(id));
-        let centre = council.iter().filter_map(|id| roster.get(*id));
-        let centre_mbit = centre.map(|station| station.link_mbit).fold(1e6, f32::min);
+        let centre_mbit = centre_mbit(roster, council);
 
         let mut plan = Plan { parents: vec![None; roster.0.len()], relays, bottleneck_mbit: 0.0 };
         if settings.min_diameter == 0 {

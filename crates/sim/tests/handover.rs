@@ -54,3 +54,19 @@ fn the_lead_stays_put_when_every_disk_turns_slow() {
     let scenario = Scenario { faults: vec![fault], calm_at: FAULT_AT + SPAN, ..cluster(1) };
     assert_eq!(World::new(scenario).run().unwrap().elections, 1);
 }
+
+/// Its link has to bring one sum a round, seat or no seat. It does not have to send any.
+#[test]
+fn seating_a_slow_station_does_not_lengthen_the_rounds() {
+    let period = |seats| {
+        let mut scenario = Scenario::quiet(5, 1);
+        scenario.set_model(4000, 1);
+        scenario.settings.council_size = Some(seats);
+        scenario.machines[2..].iter_mut().for_each(|machine| machine.link_mbit = 0.3);
+        let mut world = World::new(scenario);
+        world.run_until(20 * SECOND).unwrap();
+        world.record().seals.last().unwrap().seal.period_us
+    };
+    let (without, with) = (period(2), period(3));
+    assert!(with < without * 5 / 4, "rounds of {with} us, against {without}");
+}

@@ -10,6 +10,7 @@ mod learner;
 mod look;
 mod matrix;
 mod params;
+pub mod spread;
 mod strips;
 mod survey;
 pub mod tune;

@@ -21,6 +21,7 @@ mod census;
 mod chain;
 mod checkpoint;
 mod children;
+mod coder;
 mod council;
 mod effects;
 mod genesis;

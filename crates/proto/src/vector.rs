@@ -1,14 +1,13 @@
 //! Integer vectors on the run's grid. Sums of them are exact in any order.
 
+use std::ops::Range;
+
 use bytes::Bytes;
-use pco::standalone::{DecompressorItem, FileDecompressor};
-use pco::{ChunkConfig, DeltaSpec, ModeSpec};
+use relaywood_optim::spread;
 use serde::{Deserialize, Serialize};
 
+use crate::coder::{self, Block};
 use crate::{Digest, Rejection};
-
-/// The coder cuts a long vector into equal chunks, each at least this long.
-const LEAST_CHUNK_LEN: usize = pco::DEFAULT_MAX_PAGE_N / 2;
 
 /// One fragment's worth of grid steps.
 ///
@@ -83,13 +82,7 @@ impl Vector {
         if self.0.iter().all(|value| *value == 0) {
             return Packed::default();
         }
-        // Gradients have no order to exploit, so the coder's searches for one are turned off.
-        let config = ChunkConfig::default()
-            .with_mode_spec(ModeSpec::Classic)
-            .with_delta_spec(DeltaSpec::NoOp)
-            .with_compression_level(5);
-        let bytes = pco::standalone::simple_compress(&self.0, &config);
-        Packed(bytes.expect("the coder's settings are valid").into_boxed_slice().into())
+        Packed(spread::read(&self.0, |_, part| coder::encode(part)).concat().into())
     }
 }
 
@@ -105,24 +98,17 @@ impl Packed {
         self.decode_into(&mut vector.0).map(|()| vector).ok_or(problem)
     }
 
-    /// Takes only what [`Vector::pack`] makes. The coder's other modes size their tables by what the
-    /// sender says, and a multitude of tiny chunks would take long to set up.
-    fn decode_into(&self, mut values: &mut [i32]) -> Option<()> {
-        let (file, mut rest) = FileDecompressor::new(&self.0[..]).ok()?;
-        for _ in 0..=values.len() / LEAST_CHUNK_LEN {
-            // After a chunk's type and count, zero means plain values with no deltas.
-            rest.get(4).filter(|modes| **modes == 0)?;
-            let DecompressorItem::Chunk(mut chunk) = file.chunk_decompressor(rest).ok()? else {
-                return None;
-            };
-            let (part, later) = values.split_at_mut_checked(chunk.n())?;
-            chunk.read(part).ok()?;
-            (values, rest) = (later, chunk.into_src());
-            if values.is_empty() {
-                return (rest == [0]).then_some(());
-            }
+    fn decode_into(&self, values: &mut [i32]) -> Option<()> {
+        let (mut blocks, mut rest) = (Vec::new(), &self.0[..]);
+        for _ in values.chunks(spread::PART_LEN) {
+            let (block, later) = postcard::take_from_bytes::<Block>(rest).ok()?;
+            blocks.push(block);
+            rest = later;
         }
-        None
+        let decode = |at: Range<usize>, part: &mut _| {
+            coder::decode(&blocks[at.start / spread::PART_LEN], part)
+        };
+        spread::write(values, decode).into_iter().chain([rest.is_empty().then_some(())]).collect()
     }
 }
 

@@ -1,5 +1,9 @@
 //! The running sum of a station's gradients.
 
+use multiversion::multiversion;
+
+use crate::spread;
+
 /// 2³² over the golden ratio. Its multiples are spread evenly, from one value or step to the next.
 const GOLDEN: u32 = 0x9e37_79b9;
 
@@ -20,12 +24,7 @@ impl Accumulator {
             Self::Exact(sums) => sums.iter_mut().zip(terms).for_each(|(sum, term)| *sum += term),
             Self::Compact { bits, dither } => {
                 *dither = dither.wrapping_add(GOLDEN);
-                let mut dither = *dither;
-                for (bits, term) in bits.iter_mut().zip(terms) {
-                    dither = dither.wrapping_add(GOLDEN);
-                    let sum = (widen(*bits) + term).to_bits();
-                    *bits = (sum.wrapping_add(dither >> 16) >> 16) as u16;
-                }
+                add_dithered(bits, terms, *dither);
             }
         }
     }
@@ -34,8 +33,24 @@ impl Accumulator {
     pub(crate) fn take(&mut self) -> Vec<f32> {
         match self {
             Self::Exact(sums) => sums.iter_mut().map(std::mem::take).collect(),
-            Self::Compact { bits, .. } => bits.iter_mut().map(std::mem::take).map(widen).collect(),
+            Self::Compact { bits, .. } => {
+                let sums = spread::make(bits.len(), |at, sums| {
+                    sums.iter_mut().zip(&bits[at]).for_each(|(sum, bits)| *sum = widen(*bits));
+                });
+                bits.fill(0);
+                sums
+            }
         }
+    }
+}
+
+#[multiversion(targets("x86_64+avx2"))]
+fn add_dithered(bits: &mut [u16], terms: &[f32], dither: u32) {
+    let mut dither = dither;
+    for (bits, term) in bits.iter_mut().zip(terms) {
+        dither = dither.wrapping_add(GOLDEN);
+        let sum = (widen(*bits) + term).to_bits();
+        *bits = (sum.wrapping_add(dither >> 16) >> 16) as u16;
     }
 }
 

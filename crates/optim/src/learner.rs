@@ -1,11 +1,12 @@
 //! A station's side of learning: where to take gradients, and how they become an update.
 
+use multiversion::multiversion;
 use serde::{Deserialize, Serialize};
 
 use crate::accumulator::Accumulator;
 use crate::look::{Look, Outlook};
 use crate::vector::{nearest, norm};
-use crate::{Params, Step};
+use crate::{Params, Step, spread};
 
 /// Past the first layer, inputs beyond this many add less and less to the L2 penalty.
 const WIDE: f32 = 64.0;
@@ -113,21 +114,32 @@ impl Learner {
             let counted =
                 if strip.start == 0 { inputs } else { inputs.min((WIDE * inputs).sqrt()) };
             let decay = steps * step.decay_per_input * counted;
-            let pairs = sum[strip.clone()].iter_mut().zip(&weights[strip]);
-            pairs.for_each(|(sum, w)| *sum += decay * w);
+            if decay != 0.0 {
+                let pairs = sum[strip.clone()].iter_mut().zip(&weights[strip]);
+                pairs.for_each(|(sum, w)| *sum += decay * w);
+            }
         }
         whitener.apply(sum);
     }
 
     /// Turns the sum into integers. What rounding drops goes into the next update.
     fn round(&mut self, sum: &[f32], gain: f32) -> Vec<i32> {
-        let pending = sum.iter().zip(&mut self.rounding_error);
-        let rounded = pending.map(|(sum, error)| {
-            let wanted = sum * gain + f32::from(*error) * ERROR_UNIT;
-            let rounded = nearest(wanted);
-            *error = nearest((wanted - rounded as f32) * ERROR_UNIT.recip()) as i8;
-            rounded
+        let mut update = vec![0; sum.len()];
+        let errors = self.rounding_error.chunks_mut(spread::PART_LEN);
+        let parts =
+            update.chunks_mut(spread::PART_LEN).zip(errors).zip(sum.chunks(spread::PART_LEN));
+        spread::each(sum.len(), parts.collect(), |((update, errors), sum)| {
+            round_part(sum, gain, errors, update);
         });
-        rounded.collect()
+        update
+    }
+}
+
+#[multiversion(targets("x86_64+avx2"))]
+fn round_part(sum: &[f32], gain: f32, errors: &mut [i8], update: &mut [i32]) {
+    for ((sum, error), rounded) in sum.iter().zip(errors).zip(update) {
+        let wanted = sum * gain + f32::from(*error) * ERROR_UNIT;
+        *rounded = nearest(wanted);
+        *error = nearest((wanted - *rounded as f32) * ERROR_UNIT.recip()) as i8;
     }
 }

@@ -23,3 +23,4 @@ pub use params::{Params, Step};
 pub use strips::{Strip, deal};
 pub use survey::{Sample, Survey};
 pub use tune::Conditions;
+pub use vector::distance;

@@ -1,10 +1,11 @@
 //! The look-ahead: the point at which a trainer takes its gradient.
 
+use std::ops::Range;
 use std::sync::Arc;
 
-use crate::vector::sum_pairs;
+use crate::vector::{distance, norm};
 use crate::whitener::Whitener;
-use crate::{Params, Step};
+use crate::{Params, Step, spread};
 
 /// A push that was heard is likely to go on for some rounds, so it counts this many times.
 const HEARD_PERSISTENCE: f32 = 2.0;
@@ -70,9 +71,10 @@ impl Look {
         let lead = outlook.lead_sweeps - 1.0 + outlook.step_sweeps;
         let horizon = |lead: f32| lead.max(0.0).min(MOST_LEAD * step.foresight) + step.foresight;
         let coast = horizon(lead);
-        out.iter_mut()
-            .zip(coasted(&params.weights, &params.velocity, coast))
-            .for_each(|(o, w)| *o = w);
+        spread::write(out, |at, out| {
+            let points = coasted(&params.weights[at.clone()], &params.velocity[at], coast);
+            out.iter_mut().zip(points).for_each(|(out, point)| *out = point);
+        });
         for (out, trend) in out.iter_mut().zip(&params.trend) {
             *out -= TREND_PERSISTENCE * coast * trend;
         }
@@ -99,10 +101,11 @@ impl Look {
     /// Lets go of the old state for the one that the next seal gave.
     pub fn follow(&mut self, params: &Params, step: Step) {
         if self.point.is_none() {
-            let old: Vec<f32> = coasted(&self.weights, &self.velocity, self.coast).collect();
-            let new: Vec<f32> = coasted(&params.weights, &params.velocity, self.coast).collect();
-            if distance(&old, &new) > FOLLOWED_SHARE * self.most_move {
-                self.point = Some(old);
+            let moved = self.distance_to(|at| {
+                coasted(&params.weights[at.clone()], &params.velocity[at], self.coast)
+            });
+            if moved > FOLLOWED_SHARE * self.most_move {
+                self.point = Some(self.plain_point());
             } else {
                 (self.sealed_sweeps, self.spent) = (self.sealed_sweeps + 1, FOLLOWED_SHARE);
             }
@@ -114,13 +117,14 @@ impl Look {
     /// Looking ahead magnifies whatever a message does to the velocity. This keeps the `next` point
     /// within the norm bound of this one, and says whether it had to.
     fn hold_back(self, outlook: &Outlook, next: &mut [f32]) -> bool {
-        let last = self
-            .point
-            .unwrap_or_else(|| coasted(&self.weights, &self.velocity, self.coast).collect());
         let seals = outlook.sealed_sweeps.abs_diff(self.sealed_sweeps).max(1);
         let allowed = outlook.most_move * (0.99 * seals as f32 - self.spent);
-        let distance = distance(next, &last);
+        let distance = match &self.point {
+            Some(last) => distance(next, last),
+            None => self.distance_to(|at| next[at].iter().copied()),
+        };
         if distance > allowed {
+            let last = self.point.clone().unwrap_or_else(|| self.plain_point());
             let share = allowed / distance;
             next.iter_mut()
                 .zip(last)
@@ -128,10 +132,22 @@ impl Look {
         }
         distance > allowed
     }
-}
 
-fn distance(a: &[f32], b: &[f32]) -> f32 {
-    sum_pairs(a, b, |a, b| f64::from(a - b).powi(2)).sqrt() as f32
+    fn plain_point(&self) -> Vec<f32> {
+        coasted(&self.weights, &self.velocity, self.coast).collect()
+    }
+
+    /// From the plain point to one that is given part by part. Neither is ever held whole.
+    fn distance_to<I: Iterator<Item = f32>>(
+        &self,
+        other: impl Fn(Range<usize>) -> I + Sync,
+    ) -> f32 {
+        let squares = spread::read(&self.weights, |at, weights| {
+            let ours = coasted(weights, &self.velocity[at.clone()], self.coast);
+            norm(&ours.zip(other(at)).map(|(a, b)| a - b).collect::<Vec<_>>()).powi(2)
+        });
+        squares.into_iter().sum::<f64>().sqrt() as f32
+    }
 }
 
 fn coasted(weights: &[f32], velocity: &[f32], sweeps: f32) -> impl Iterator<Item = f32> {

@@ -2,6 +2,8 @@
 //!
 //! A library would pick its order of additions, and whether to fuse them, by the CPU it finds.
 
+use multiversion::multiversion;
+
 /// Columns of a product that stay in registers while they are summed.
 const TILE: usize = 32;
 
@@ -28,23 +30,7 @@ impl Matrix {
 
     /// `self × other`. Each entry adds up its terms from first to last.
     pub(crate) fn times(&self, other: &Self) -> Self {
-        let mut product = Self::zeros(self.rows().len(), other.columns);
-        for (row, out) in self.rows().zip(product.values.chunks_exact_mut(other.columns)) {
-            let (tiles, rest) = out.as_chunks_mut::<TILE>();
-            for (tile, out) in tiles.iter_mut().enumerate() {
-                let mut sums = [0.0; TILE];
-                for (&factor, terms) in row.iter().zip(other.rows()) {
-                    add_scaled(&mut sums, factor, &terms.as_chunks::<TILE>().0[tile]);
-                }
-                *out = sums;
-            }
-            if !rest.is_empty() {
-                for (&factor, terms) in row.iter().zip(other.rows()) {
-                    add_scaled(rest, factor, terms.as_chunks::<TILE>().1);
-                }
-            }
-        }
-        product
+        multiply(self, other)
     }
 
     /// `scale × self + shift × identity`, for a square matrix.
@@ -73,6 +59,27 @@ impl Matrix {
         }
         self
     }
+}
+
+#[multiversion(targets("x86_64+avx2"))]
+fn multiply(left: &Matrix, right: &Matrix) -> Matrix {
+    let mut product = Matrix::zeros(left.rows().len(), right.columns);
+    for (row, out) in left.rows().zip(product.values.chunks_exact_mut(right.columns)) {
+        let (tiles, rest) = out.as_chunks_mut::<TILE>();
+        for (tile, out) in tiles.iter_mut().enumerate() {
+            let mut sums = [0.0; TILE];
+            for (&factor, terms) in row.iter().zip(right.rows()) {
+                add_scaled(&mut sums, factor, &terms.as_chunks::<TILE>().0[tile]);
+            }
+            *out = sums;
+        }
+        if !rest.is_empty() {
+            for (&factor, terms) in row.iter().zip(right.rows()) {
+                add_scaled(rest, factor, terms.as_chunks::<TILE>().1);
+            }
+        }
+    }
+    product
 }
 
 #[inline(always)]

@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::spread;
 use crate::tune::Progress;
-use crate::vector::flush;
+use crate::vector::{flush, sum_pairs};
 use crate::whitener::Whitener;
 
 /// What a seal tells every station to do with the round's mean update. The default does nothing.
@@ -117,23 +118,25 @@ impl Params {
 
     /// How far [`Self::stepped`] would move the weights.
     pub fn stride(&self, step: &Step, sum: &[i32], unit: f32) -> f32 {
-        let moves = self
-            .velocity
-            .iter()
-            .zip(sum)
-            .map(|(v, &s)| step.momentum * v + step.rate * unit * s as f32);
-        moves.map(|by| f64::from(by).powi(2)).sum::<f64>().sqrt() as f32
+        let (momentum, gain) = (step.momentum, step.rate * unit);
+        let square = |v, s: i32| f64::from(momentum * v + gain * s as f32).powi(2);
+        sum_pairs(&self.velocity, sum, square).sqrt() as f32
     }
 
     /// The state after a round whose mean update is `sum × unit`. An empty `sum` stands for zeros.
     pub fn stepped(&self, step: &Step, sum: &[i32], unit: f32) -> Self {
-        let gain = step.rate * unit;
-        let mut velocity: Vec<f32> =
-            self.velocity.iter().map(|&v| flush(step.momentum * v)).collect();
-        for (v, &s) in velocity.iter_mut().zip(sum) {
-            *v += gain * s as f32;
-        }
-        let weights = self.weights.iter().zip(&velocity).map(|(w, v)| w - v).collect();
+        let (len, momentum, gain) = (self.weights.len(), step.momentum, step.rate * unit);
+        let velocity = spread::make(len, |at, part| {
+            part.iter_mut()
+                .zip(&self.velocity[at.clone()])
+                .for_each(|(new, v)| *new = flush(momentum * v));
+            let sum = sum.get(at).unwrap_or_default();
+            part.iter_mut().zip(sum).for_each(|(v, &s)| *v += gain * s as f32);
+        });
+        let weights = spread::make(len, |at, part| {
+            let pairs = self.weights[at.clone()].iter().zip(&velocity[at]);
+            part.iter_mut().zip(pairs).for_each(|(new, (w, v))| *new = w - v);
+        });
         let due = step.refresh > 0.0 && sum.len() == velocity.len();
         let refreshed = due.then(|| self.whitener.refreshed(sum, step.refresh)).flatten();
         let whitener = refreshed.map_or_else(|| Arc::clone(&self.whitener), Arc::new);

@@ -1,12 +1,25 @@
 //! Arithmetic on whole vectors, in a fixed order that the compiler can still vectorise.
 
+use multiversion::multiversion;
+
+use crate::spread;
+
 const LANES: usize = 8;
 
 /// Sums `term` over the pairs of two slices.
-pub(crate) fn sum_pairs<A: Copy, B: Copy>(a: &[A], b: &[B], term: impl Fn(A, B) -> f64) -> f64 {
+pub(crate) fn sum_pairs<A: Copy + Sync, B: Copy + Sync>(
+    a: &[A],
+    b: &[B],
+    term: impl Fn(A, B) -> f64 + Sync,
+) -> f64 {
+    let a = &a[..a.len().min(b.len())];
+    spread::read(a, |at, a| sum_part(a, &b[at], &term)).into_iter().sum()
+}
+
+#[multiversion(targets("x86_64+avx2"))]
+fn sum_part<A: Copy, B: Copy, F: Fn(A, B) -> f64>(a: &[A], b: &[B], term: &F) -> f64 {
     let mut lanes = [0.0; LANES];
-    let len = a.len().min(b.len());
-    let ((a, a_rest), (b, b_rest)) = (a[..len].as_chunks::<LANES>(), b[..len].as_chunks::<LANES>());
+    let ((a, a_rest), (b, b_rest)) = (a.as_chunks::<LANES>(), b.as_chunks::<LANES>());
     for (a, b) in a.iter().zip(b) {
         for lane in 0..LANES {
             lanes[lane] += term(a[lane], b[lane]);
@@ -16,6 +29,7 @@ pub(crate) fn sum_pairs<A: Copy, B: Copy>(a: &[A], b: &[B], term: impl Fn(A, B) 
 }
 
 /// The nearest integer, within ±2²². `f32::round` is a function call on many CPUs.
+#[inline(always)]
 pub(crate) fn nearest(value: f32) -> i32 {
     // Floats of this size are one apart, so the addition rounds and the low bits are the answer.
     const SHIFT: f32 = (3 << 22) as f32;
@@ -25,8 +39,13 @@ pub(crate) fn nearest(value: f32) -> i32 {
 }
 
 /// The L2 norm.
-pub(crate) fn norm<T: Copy + Into<f64>>(values: &[T]) -> f64 {
+pub(crate) fn norm<T: Copy + Into<f64> + Sync>(values: &[T]) -> f64 {
     sum_pairs(values, values, |a, b| a.into() * b.into()).sqrt()
+}
+
+/// The L2 distance between two vectors.
+pub fn distance(a: &[f32], b: &[f32]) -> f32 {
+    sum_pairs(a, b, |a, b| f64::from(a - b).powi(2)).sqrt() as f32
 }
 
 /// Zeroes a value on its way to becoming denormal, which many CPUs handle slowly.

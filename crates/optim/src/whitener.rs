@@ -8,7 +8,8 @@
 use std::ops::Range;
 
 use crate::matrix::Matrix;
-use crate::vector::{flush, sum_pairs};
+use crate::spread;
+use crate::vector::{flush, norm, sum_pairs};
 
 /// Columns whitened together. The cost in time and memory grows in step with it.
 const BLOCK_COLUMNS: usize = 64;
@@ -31,19 +32,35 @@ struct Block {
 }
 
 impl Block {
-    fn read(&self, fragment: &[f32]) -> Matrix {
-        let strip = &fragment[self.strip.clone()];
-        let rows = strip.chunks_exact(self.row_len).map(|row| &row[self.columns.clone()]);
-        let whole = self.columns.len() == self.row_len;
-        let values = if whole { strip.to_vec() } else { rows.collect::<Vec<_>>().concat() };
+    /// The block's columns of its `strip`.
+    fn read<T: Copy>(&self, strip: &[T], convert: impl Fn(T) -> f32) -> Matrix {
+        let mut values = Vec::with_capacity(strip.len() / self.row_len * self.columns.len());
+        for row in strip.chunks_exact(self.row_len) {
+            values.extend(row[self.columns.clone()].iter().map(|value| convert(*value)));
+        }
         Matrix { columns: self.columns.len(), values }
     }
 
-    fn write(&self, matrix: &Matrix, gain: f32, fragment: &mut [f32]) {
-        let rows = fragment[self.strip.clone()].chunks_exact_mut(self.row_len);
-        for (row, values) in rows.zip(matrix.rows()) {
+    fn whiten(&self, Factor { inverse, gain }: &Factor, strip: &mut [f32]) {
+        if self.row_len == 1 {
+            return strip.iter_mut().for_each(|value| *value *= gain * inverse.values[0]);
+        }
+        let product = self.read(strip, |value| value).times(inverse);
+        for (row, values) in strip.chunks_exact_mut(self.row_len).zip(product.rows()) {
             row[self.columns.clone()].iter_mut().zip(values).for_each(|(out, v)| *out = gain * v);
         }
+    }
+
+    /// The products of the columns of a sealed `sum`, which is first multiplied by `undo`.
+    fn covariance(&self, sum: &[i32], undo: Option<Matrix>) -> Matrix {
+        let strip = &sum[self.strip.clone()];
+        if self.row_len == 1 {
+            let length = norm(strip) as f32 * undo.map_or(1.0, |undo| undo.values[0]);
+            return Matrix { columns: 1, values: vec![length * length] };
+        }
+        let whitened = self.read(strip, |value| value as f32);
+        let gradient = undo.map(|undo| whitened.times(&undo)).unwrap_or(whitened);
+        gradient.transposed().times(&gradient)
     }
 
     /// The squared norm that the block would have under a standard initialisation.
@@ -98,23 +115,24 @@ impl Whitener {
 
     /// Whitens a gradient in place. A typical one keeps its length.
     pub(crate) fn apply(&self, gradient: &mut [f32]) {
-        for (block, Factor { inverse, gain }) in self.blocks.iter().zip(&self.factors) {
-            block.write(&block.read(gradient).times(inverse), *gain, gradient);
+        let (len, mut rest, mut strips) = (gradient.len(), gradient, Vec::new());
+        let blocks: Vec<_> = self.blocks.iter().zip(&self.factors).collect();
+        for blocks in blocks.chunk_by(|a, b| a.0.strip == b.0.strip) {
+            strips.extend(rest.split_off_mut(..blocks[0].0.strip.len()).map(|s| (blocks, s)));
         }
+        spread::each(len, strips, |(blocks, strip)| {
+            blocks.iter().for_each(|(block, factor)| block.whiten(factor, strip));
+        });
     }
 
     /// The whitener after `weight` of each covariance is replaced by that of a sealed `sum`.
     pub(crate) fn refreshed(&self, sum: &[i32], weight: f32) -> Option<Self> {
-        let whitened: Vec<f32> = sum.iter().map(|&value| value as f32).collect();
-        let covariance = |(at, (block, old)): (usize, (&Block, Matrix))| {
-            let mut gradient = block.read(&whitened);
-            if let Some(factor) = self.factors.get(at) {
-                gradient = gradient.times(&damped(old).affine(1.0 / factor.gain, 0.0));
-            }
-            gradient.transposed().times(&gradient)
-        };
-        let fresh: Vec<_> =
-            self.blocks.iter().zip(self.unpacked()).enumerate().map(covariance).collect();
+        let blocks = self.blocks.iter().zip(self.unpacked()).enumerate().collect();
+        let fresh = spread::each(sum.len(), blocks, |(at, (block, old))| {
+            let undo =
+                self.factors.get(at).map(|factor| damped(old).affine(1.0 / factor.gain, 0.0));
+            block.covariance(sum, undo)
+        });
         let total = Some(fresh.iter().map(Matrix::trace).sum::<f32>()).filter(|t| t.is_normal())?;
         let weight = if self.factors.is_empty() { 1.0 } else { weight };
         let entries = fresh.iter().flat_map(|m| triangle(m.columns).map(|(at, _)| m.values[at]));
@@ -149,7 +167,9 @@ impl Whitener {
             let share = block.natural_energy() / (natural_norm * natural_norm);
             Factor { inverse, gain: (share / (energy + FAINTEST * share)).sqrt() }
         };
-        Self { factors: self.blocks.iter().zip(self.unpacked()).map(factor).collect(), ..self }
+        let len = self.blocks.last().map_or(0, |block| block.strip.end);
+        let factors = spread::each(len, self.blocks.iter().zip(self.unpacked()).collect(), factor);
+        Self { factors, ..self }
     }
 }
 

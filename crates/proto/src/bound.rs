@@ -3,24 +3,13 @@
 //! A trainer reads the sealed weights plus a look-ahead. The learner holds each move of that sum to the
 //! bound. A sealed step gets only a share of it, which leaves the look-ahead room to move too.
 
-use relaywood_optim::{Params, Step};
+use relaywood_optim::{Params, Step, distance};
 
 use crate::{Rejection, Seal, Vector};
 
 const STEP_SHARE: f32 = 0.5;
 /// The share of a limit that is aimed for, so that rounding cannot cross it.
 const LEEWAY: f32 = 0.99;
-
-/// The L2 distance between two lists of weights.
-fn distance(ours: &[f32], theirs: &[f32]) -> f32 {
-    let mut lanes = [0.0f32; 8];
-    for (ours, theirs) in ours.chunks(8).zip(theirs.chunks(8)) {
-        for ((lane, a), b) in lanes.iter_mut().zip(ours).zip(theirs) {
-            *lane += (a - b) * (a - b);
-        }
-    }
-    lanes.iter().sum::<f32>().sqrt()
-}
 
 /// All that a round's sum will ever move the weights, momentum included.
 fn reach(step: &Step, sum: &Vector, unit: f32) -> f64 {

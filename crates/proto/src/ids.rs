@@ -110,7 +110,18 @@ pub struct Digest(pub [u8; 32]);
 impl Digest {
     /// The hash of some bytes.
     pub fn of_bytes(bytes: &[u8]) -> Digest {
-        Digest(*blake3::hash(bytes).as_bytes())
+        Digest::of_parts([bytes])
+    }
+
+    fn of_parts<'a>(parts: impl IntoIterator<Item = &'a [u8]>) -> Digest {
+        let mut hasher = blake3::Hasher::new();
+        for part in parts {
+            match part.len() < size_of::<f32>() * relaywood_optim::spread::LONG {
+                true => hasher.update(part),
+                false => hasher.update_rayon(part),
+            };
+        }
+        Digest(*hasher.finalize().as_bytes())
     }
 
     /// The hash of a value's encoding.
@@ -120,11 +131,7 @@ impl Digest {
 
     /// The hash of a fragment's weights and momentum, as little-endian floats.
     pub fn of_params(params: &relaywood_optim::Params) -> Digest {
-        let mut hasher = blake3::Hasher::new();
-        for tensor in params.tensors() {
-            hasher.update(bytemuck::cast_slice(tensor));
-        }
-        Digest(*hasher.finalize().as_bytes())
+        Digest::of_parts(params.tensors().into_iter().map(bytemuck::cast_slice))
     }
 }
 

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use multiversion::multiversion;
 use relaywood_optim::spread;
 use serde::{Deserialize, Serialize};
 
@@ -27,7 +28,9 @@ impl Vector {
 
     /// Adds `other`, which has the same length.
     pub fn add(&mut self, other: &Vector) {
-        self.0.iter_mut().zip(&other.0).for_each(|(a, b)| *a = a.wrapping_add(*b));
+        spread::write(&mut self.0, |at, part| {
+            part.iter_mut().zip(&other.0[at]).for_each(|(a, b)| *a = a.wrapping_add(*b));
+        });
     }
 
     /// Subtracts `other`, which has the same length.
@@ -37,24 +40,13 @@ impl Vector {
 
     /// The L2 norm in grid steps. It is summed in integers, so every station gets the same answer.
     pub fn norm(&self) -> f64 {
-        let square = |v: &i32| u64::from(v.unsigned_abs()).pow(2);
-        // Chunks let the common case of small values run without 128-bit additions.
-        let chunk_sum = |chunk: &[i32]| {
-            if chunk.iter().fold(0, |bits, v| bits | v.unsigned_abs()) < 1 << 24 {
-                u128::from(chunk.iter().map(square).fold(0, u64::wrapping_add))
-            } else {
-                chunk.iter().map(|v| u128::from(square(v))).sum()
-            }
-        };
-        (self.0.chunks(4096).map(chunk_sum).sum::<u128>() as f64).sqrt()
+        (spread::read(&self.0, |_, part| squares(part)).into_iter().sum::<u128>() as f64).sqrt()
     }
 
     /// A linear checksum: that of a sum is the (wrapping) sum of its parts' checksums.
     pub fn checksum(&self) -> u32 {
-        self.0.iter().zip(0u32..).fold(0, |total: u32, (value, index)| {
-            let mixed = index.wrapping_add(1).wrapping_mul(0x9e37_79b1);
-            total.wrapping_add((*value as u32).wrapping_mul((mixed ^ (mixed >> 15)) | 1))
-        })
+        let parts = spread::read(&self.0, |at, part| checksum(part, at.start as u32));
+        parts.into_iter().fold(0, u32::wrapping_add)
     }
 
     /// The hash of the values as little-endian integers.
@@ -84,6 +76,30 @@ impl Vector {
         }
         Packed(spread::read(&self.0, |_, part| coder::encode(part)).concat().into())
     }
+}
+
+#[multiversion(targets("x86_64+avx2"))]
+fn squares(part: &[i32]) -> u128 {
+    let (mut bits, mut sum) = (0, 0u64);
+    for size in part.iter().map(|value| value.unsigned_abs()) {
+        (bits, sum) = (bits | size, sum.wrapping_add(u64::from(size) * u64::from(size)));
+    }
+    // The usual small values cannot overflow, and need no 128-bit additions.
+    if u64::from(bits).pow(2).checked_mul(part.len() as u64).is_some() {
+        return sum.into();
+    }
+    part.iter().map(|value| u128::from(value.unsigned_abs()).pow(2)).sum()
+}
+
+#[multiversion(targets("x86_64+avx2"))]
+fn checksum(part: &[i32], start: u32) -> u32 {
+    const STRIDE: u32 = 0x9e37_79b1;
+    let (mut total, mut mixed) = (0u32, start.wrapping_mul(STRIDE));
+    for value in part {
+        mixed = mixed.wrapping_add(STRIDE);
+        total = total.wrapping_add((*value as u32).wrapping_mul((mixed ^ (mixed >> 15)) | 1));
+    }
+    total
 }
 
 impl Packed {

@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 use crate::effects::Effects;
 use crate::relay::Sum;
 use crate::{
-    Chain, Cut, Entry, Event, File, Incarnation, Round, StationId, Ticket, Update, UpdateId,
-    Vector, Verdict, encode,
+    Chain, Cut, Entry, Event, File, FragmentId, Incarnation, Round, StationId, Ticket, Update,
+    UpdateId, Vector, Verdict, encode,
 };
 
 /// With this many updates waiting, or this many bytes of them, the station stops accepting.
@@ -107,9 +107,10 @@ impl Outbox {
             && self.next_id.sequence < u32::MAX
     }
 
-    /// Whether every update that has been cut has been accepted.
-    pub fn is_durable(&self) -> bool {
-        !self.waiting.iter().any(|(_, state)| matches!(state, State::Unsynced(_)))
+    /// Whether an update to this fragment has been cut, and not accepted yet.
+    pub fn is_logging(&self, fragment: FragmentId) -> bool {
+        let unsynced = self.waiting.iter().filter(|(_, state)| matches!(state, State::Unsynced(_)));
+        unsynced.map(|(update, _)| update.fragment).any(|logging| logging == fragment)
     }
 
     /// Logs a new update.
@@ -162,7 +163,7 @@ impl Outbox {
         ready.peek()?;
 
         let cap = terms.cap_steps(chain.roster().size());
-        let mut total = Vector::zeros(layout.len(fragment));
+        let (len, mut total, mut packed) = (layout.len(fragment), None, None);
         let (mut manifest, mut tried) = (Vec::new(), 0);
         for (update, state) in ready.take(MAX_OFFERED) {
             if !chain.has_room_for(update.id, &manifest) {
@@ -171,10 +172,10 @@ impl Outbox {
             let verdict = terms.verdict(layout.age(update.base, round));
             if !matches!(verdict, Verdict::Refused { .. }) {
                 tried += 1;
-                let values = (tried <= MAX_WEIGHTED).then(|| update.values.unpack(total.0.len()));
+                let values = (tried <= MAX_WEIGHTED).then(|| update.values.unpack(len));
                 let Some(Ok(values)) = values else { continue };
                 let mut with = terms.contribution(update, values, verdict);
-                with.add(&total);
+                total.iter().for_each(|total| with.add(total));
                 let norm = with.norm();
                 if norm > cap {
                     continue;
@@ -183,15 +184,16 @@ impl Outbox {
                 if norm > budget_steps {
                     break;
                 }
-                total = with;
+                let is_as_logged = total.is_none() && terms.factor(update, verdict) == 1.0;
+                (total, packed) = (Some(with), is_as_logged.then(|| update.values.clone()));
             }
             *state = State::Offered(round, verdict);
             manifest.push(Entry { id: update.id, verdict });
         }
         manifest.first()?;
         manifest.sort();
-        let sum =
-            Sum { manifest: manifest.into(), checksum: total.checksum(), vector: Arc::new(total) };
+        let vector = Arc::new(total.unwrap_or_else(|| Vector::zeros(len)));
+        let sum = Sum { manifest: manifest.into(), checksum: vector.checksum(), vector, packed };
         effects.event(Event::Offered {
             round,
             manifest: sum.manifest.clone(),

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use crate::{Entry, Ledger, Round, StationId, Vector};
+use crate::{Entry, Ledger, Packed, Round, StationId, Vector};
 
 /// Where a held sum came from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,9 +29,15 @@ pub(crate) struct Sum {
     pub manifest: Arc<[Entry]>,
     pub vector: Arc<Vector>,
     pub checksum: u32,
+    /// The vector as its origin logged it, if it is still just that.
+    pub packed: Option<Packed>,
 }
 
 impl Sum {
+    pub fn pack(&self) -> Packed {
+        self.packed.clone().unwrap_or_else(|| self.vector.pack())
+    }
+
     /// Adds sums that share no update. There is none of nothing.
     pub fn merge<'a>(parts: impl IntoIterator<Item = &'a Sum>) -> Option<Sum> {
         let mut parts = parts.into_iter().peekable();
@@ -44,7 +50,7 @@ impl Sum {
                 merged.checksum = merged.checksum.wrapping_add(part.checksum);
             }
             manifest.sort();
-            merged.manifest = manifest.into();
+            (merged.manifest, merged.packed) = (manifest.into(), None);
         }
         Some(merged)
     }
@@ -52,7 +58,7 @@ impl Sum {
     /// Takes out a sum that is part of this one.
     fn without(mut self, part: &Sum) -> Sum {
         let kept = self.manifest.iter().filter(|entry| part.manifest.binary_search(entry).is_err());
-        self.manifest = kept.copied().collect();
+        (self.manifest, self.packed) = (kept.copied().collect(), None);
         Arc::make_mut(&mut self.vector).subtract(&part.vector);
         self.checksum = self.checksum.wrapping_sub(part.checksum);
         self
@@ -304,7 +310,7 @@ mod tests {
         let id = UpdateId { origin: StationId(origin), incarnation: Incarnation(1), sequence };
         let vector = Vector(vec![1 << origin]);
         let manifest = [Entry { id, verdict: Verdict::Full }].into();
-        Sum { manifest, checksum: vector.checksum(), vector: Arc::new(vector) }
+        Sum { manifest, checksum: vector.checksum(), vector: Arc::new(vector), packed: None }
     }
 
     fn add(relay: &mut Relay, round: Round, source: Source, sum: Sum) -> bool {

@@ -175,7 +175,7 @@ impl Sealer {
         )
         .unwrap_or_else(|| {
             let vector = Arc::new(Vector::zeros(self.tip.layout().len(id)));
-            Sum { manifest: [].into(), vector, checksum: 0 }
+            Sum { manifest: [].into(), vector, checksum: 0, packed: None }
         });
         let fed = manifest.iter().any(|entry| !matches!(entry.verdict, Verdict::Refused { .. }));
         // A station in quarantine has updates waiting, though none is named. It counts as away.

@@ -110,9 +110,14 @@ impl Terms {
         }
     }
 
+    /// What an update's values are multiplied by, for its weight and for a change of grid.
+    pub(crate) fn factor(&self, update: &Update, verdict: Verdict) -> f64 {
+        self.weight(verdict) * (f64::from(update.grid) / f64::from(self.scale.grid))
+    }
+
     /// What `update`, whose values are `values`, adds to a round under these terms.
     pub fn contribution(&self, update: &Update, values: Vector, verdict: Verdict) -> Vector {
-        let factor = self.weight(verdict) * (f64::from(update.grid) / f64::from(self.scale.grid));
+        let factor = self.factor(update, verdict);
         if factor == 1.0 {
             return values;
         }

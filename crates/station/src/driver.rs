@@ -155,10 +155,16 @@ impl Driver {
         }
     }
 
-    /// Takes the node's outputs. None of them shows outside the process until the driver has called
-    /// [`commit`](Self::commit): connections run on this thread, and writes are held back.
+    /// Takes the node's outputs. None of them shows outside the process before the events that led to
+    /// it are in the record.
     fn drain(&mut self, node: &mut Node, now: Micros) {
+        // A small model's connections run on this thread, so its messages wait for `commit`. A large
+        // model's turns are long, and nothing waits for their end.
+        let is_large = node.chain().layout().is_large();
         while let Some(output) = node.poll_output() {
+            if is_large && !matches!(output, Output::Event(_)) {
+                self.start_writes();
+            }
             match output {
                 Output::Dial(peer) => self.network.dial(node.chain(), peer),
                 Output::HangUp(link) => self.network.hang_up(link),
@@ -171,20 +177,19 @@ impl Driver {
                     }
                 }
                 Output::Event(event) => {
-                    let layout = node.chain().layout();
-                    if let (Event::Stepped { round, .. }, true) = (&event, layout.is_large()) {
-                        let fragment = layout.fragment_of(*round);
+                    if let (Event::Stepped { round, .. }, true) = (&event, is_large) {
+                        let fragment = node.chain().layout().fragment_of(*round);
                         self.shared.work[fragment.index()].lock().follow(node, fragment);
                     }
+                    self.recorder.add(&event);
                     self.events.push(event);
                 }
             }
         }
     }
 
-    /// Writes the record, and then lets out what had to wait for it.
-    fn commit(&mut self) {
-        self.events.iter().for_each(|event| self.recorder.add(event));
+    /// Writes the record, and then starts the writes that had to wait for it.
+    fn start_writes(&mut self) {
         let recorded = self.recorder.flush();
         // While the record cannot be written, the outbox takes nothing on and forgets nothing.
         let may_start =
@@ -194,6 +199,11 @@ impl Driver {
             self.disk.submit(ticket, write);
         }
         self.set_trouble("record", recorded.err().map(|error| error.to_string()));
+    }
+
+    /// Ends a turn.
+    fn commit(&mut self) {
+        self.start_writes();
         for event in self.events.drain(..) {
             publish(&self.shared, &event);
             self.logger.note(&self.shared, &event);

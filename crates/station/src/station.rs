@@ -7,12 +7,16 @@ use parking_lot::Mutex;
 use relaywood_proto::{Excerpt, File, Node, NodeConfig, Round, StationId, UpdateId, Verdict};
 use serde::{Deserialize, Serialize};
 
+use tokio::runtime::Builder;
+
 use crate::disk::StateFolder;
 use crate::driver::Driver;
 use crate::monitor::Monitor;
 use crate::shared::{Shared, StopGuard};
 use crate::{Config, Error, Result, Trainer};
 
+/// The threads that carry a large model's connections.
+const LINK_THREADS: usize = 2;
 /// A reader of receipts may fall this far behind.
 const MAX_RECEIPTS: usize = 1 << 16;
 
@@ -195,12 +199,19 @@ fn run_station(
     let _guard = StopGuard(shared.clone());
     let monitor = Monitor::start(&mut config, me, &shared)?;
 
-    let mut builder = tokio::runtime::Builder::new_current_thread();
+    // A large model's arithmetic would leave its links idle, so they get threads of their own.
+    let is_large = config.genesis.settings.layout.is_large();
+    let mut builder =
+        if is_large { Builder::new_multi_thread() } else { Builder::new_current_thread() };
+    builder.worker_threads(LINK_THREADS).thread_name("links");
     // Blocking threads only look up host names.
     let runtime = builder.enable_all().max_blocking_threads(4).build().map_err(Error::Threads)?;
     let result = runtime.block_on(async {
         let driver = Driver::new(config, me, state, shared.clone())?;
         ready.send((shared, monitor)).ok();
+        if is_large {
+            return driver.run().await;
+        }
         // A task is woken without a system call. The future given to `block_on` is not.
         tokio::spawn(driver.run()).await.unwrap_or(Err(Error::Stopped))
     });

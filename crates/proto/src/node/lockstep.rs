@@ -13,22 +13,18 @@ use std::ops::RangeInclusive;
 use super::Node;
 use crate::{Cut, EdgeId, Link, Message, Micros, Output, Report, Round, StationId};
 
-/// How far this station's own part of a step has come.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
-enum Stage {
-    #[default]
-    Stepping,
-    Stepped,
-    Logging,
-    Offered,
-}
+/// A large model's fragments are cut as the disk takes them, so that the first are on their way
+/// while the rest are still being coded.
+const MOST_LOGGING: u64 = 2;
 
 /// This station's part in the step under way.
 #[derive(Default)]
 pub(super) struct Barrier {
-    /// The sweep that `stage` is about.
-    sweep: u64,
-    stage: Stage,
+    /// The last sweep for which the trainer has stepped.
+    stepped: u64,
+    /// The last rounds for which an update has been cut, and offered.
+    cut: Round,
+    offered: Round,
     /// The last round that the parent has been told is complete here.
     told: Option<(EdgeId, Round)>,
 }
@@ -36,14 +32,14 @@ pub(super) struct Barrier {
 impl Node {
     /// Whether the trainer of a synchronous run should take a step now.
     pub fn wants_step(&self) -> bool {
-        self.is_in_lockstep() && self.stage() == Stage::Stepping
+        self.is_in_lockstep() && self.barrier.stepped < self.sweep()
     }
 
     /// The trainer of a synchronous run has taken its step.
     pub fn handle_step(&mut self, now: Micros) {
         self.stir(now);
         if self.wants_step() {
-            self.set_stage(Stage::Stepped);
+            self.barrier.stepped = self.sweep();
         }
     }
 
@@ -70,47 +66,42 @@ impl Node {
         first.max(self.chain.round().0 + 1)..=first + self.sweep_len() - 1
     }
 
-    fn stage(&self) -> Stage {
-        if self.barrier.sweep == self.sweep() { self.barrier.stage } else { Stage::Stepping }
-    }
-
-    fn set_stage(&mut self, stage: Stage) {
-        (self.barrier.sweep, self.barrier.stage) = (self.sweep(), stage);
-    }
-
     fn takes_part(&self) -> bool {
         self.fence.is_passed(&self.chain) && self.replica.is_whole(&self.chain)
     }
 
     /// Takes the place of the usual offers, which go by the clock.
     pub(super) fn offer_step(&mut self) {
-        if !self.takes_part() || self.chain.round().0 < self.sweep_len() {
+        if !self.takes_part() || self.chain.round().0 < self.sweep_len() || self.wants_step() {
             return;
         }
-        match self.stage() {
-            Stage::Stepped => {
-                for round in self.step_rounds().map(Round).filter(|_| self.outbox.has_room()) {
-                    let cut = self.chain.terms(round).map(|terms| {
-                        let cap = terms.cap_steps(self.chain.roster().size()) as f32 / 2.0;
-                        let fragment = self.chain.layout().fragment_of(round);
-                        Cut { fragment, mass: 1.0, scale: terms.scale, cap: cap * terms.scale.grid }
-                    });
-                    self.effects.outputs.extend(cut.map(Output::Cut));
+        let (layout, mut logging) = (self.chain.layout().clone(), 0);
+        for round in self.step_rounds().map(Round) {
+            let fragment = layout.fragment_of(round);
+            if round > self.barrier.cut {
+                if layout.is_large() && logging >= MOST_LOGGING {
+                    return;
                 }
-                self.set_stage(Stage::Logging);
+                let terms = self.chain.terms(round).filter(|_| self.outbox.has_room());
+                self.effects.outputs.extend(terms.map(|terms| {
+                    let cap = terms.cap_steps(self.chain.roster().size()) as f32 / 2.0;
+                    let scale = terms.scale;
+                    Output::Cut(Cut { fragment, mass: 1.0, scale, cap: cap * scale.grid })
+                }));
+                (self.barrier.cut, logging) = (round, logging + 1);
+            } else if logging > 0 || self.outbox.is_logging(fragment) {
+                logging += 1;
+            } else if round > self.barrier.offered {
+                self.offer(round);
+                self.barrier.offered = round;
             }
-            Stage::Logging if self.outbox.is_durable() => {
-                self.step_rounds().for_each(|round| self.offer(Round(round)));
-                self.set_stage(Stage::Offered);
-            }
-            _ => {}
         }
     }
 
     /// Whether this station and all of its live children have delivered to `round`.
     fn is_complete(&self, round: Round) -> bool {
         self.step_rounds().contains(&round.0)
-            && (self.stage() == Stage::Offered || !self.takes_part())
+            && (self.barrier.offered >= round || !self.takes_part())
             && self.children.present(self.now).all(|(_, child)| child.delivered >= round)
     }
 
@@ -132,7 +123,7 @@ impl Node {
             // What an orphan brings after that is sent on too, in case it is still in time.
             let open = self.relay.iter_mut().find(|(open, _)| *open == round);
             if let Some(sum) = open.and_then(|(_, open)| open.take_inward()) {
-                let packed = sum.vector.pack();
+                let packed = sum.pack();
                 self.effects
                     .send(link, super::relaying::parcel(edge, self.now, round, sum, packed));
             }

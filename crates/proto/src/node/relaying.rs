@@ -100,6 +100,7 @@ impl Node {
             manifest: parcel.manifest.clone(),
             vector: Arc::new(vector),
             checksum: parcel.checksum,
+            packed: None,
         })
     }
 
@@ -171,7 +172,7 @@ impl Node {
                 let on_time = sent == 0 && (0..schedule.period).contains(&(self.now - close));
                 let sent_at =
                     if on_time && self.cadence.just_closed(self.now) { close } else { self.now };
-                let packed = sum.vector.pack();
+                let packed = sum.pack();
                 self.effects.send(link, parcel(parent.edge, sent_at, round, sum, packed));
             }
         }

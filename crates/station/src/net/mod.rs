@@ -123,7 +123,7 @@ impl Network {
         self.handles.remove(&link);
     }
 
-    /// Queues a message. It leaves only once the driver has yielded.
+    /// Queues a message for its connection's task.
     pub fn send(&mut self, node: &mut Node, now: Micros, link: Link, message: Message) {
         let Some(handle) = self.handles.get(&link) else { return };
         let (lane, mut lanes) = (message.lane(), handle.queue.lanes.lock());

@@ -3,6 +3,7 @@
 use std::fmt;
 use std::ops::Add;
 
+use relaywood_optim::spread;
 use serde::{Deserialize, Serialize};
 
 /// A reading of a station's own monotonic clock, or a span of it, in microseconds.
@@ -116,9 +117,9 @@ impl Digest {
     fn of_parts<'a>(parts: impl IntoIterator<Item = &'a [u8]>) -> Digest {
         let mut hasher = blake3::Hasher::new();
         for part in parts {
-            match part.len() < size_of::<f32>() * relaywood_optim::spread::LONG {
+            match part.len() < size_of::<f32>() * spread::LONG {
                 true => hasher.update(part),
-                false => hasher.update_rayon(part),
+                false => spread::within(|| hasher.update_rayon(part)),
             };
         }
         Digest(*hasher.finalize().as_bytes())

@@ -92,6 +92,8 @@ impl Driver {
         let shared = self.shared.clone();
         let (timer, stop) = (sleep_until(Instant::now()), shared.stop.notified());
         tokio::pin!(timer, stop);
+        // Each of a large model's inputs takes long, and what follows from it must not wait for the rest.
+        let most = if shared.node.lock().chain().layout().is_large() { 1 } else { MAX_INPUTS };
         let mut batch = Vec::new();
         loop {
             let mut from_disk = None;
@@ -99,7 +101,7 @@ impl Driver {
                 biased;
                 () = &mut stop => return self.finish().await,
                 received = self.disk_events.recv() => from_disk = Some(received.ok_or(Error::Stopped)?),
-                _ = self.inputs.recv_many(&mut batch, MAX_INPUTS) => {}
+                _ = self.inputs.recv_many(&mut batch, most) => {}
                 () = &mut timer => {}
                 () = shared.wake.notified() => {}
             }

@@ -49,7 +49,9 @@ class Gatherer:
                     "log": (life / "log").read_text(errors="replace")[-600:],
                 }
             )
+        story["junk"] = _json_lines(self.machine.evidence(station) / "junk")
         self._survivor(station, story)
+        self._export(station, story)
         if (model := self.machine.folder(station) / "model.safetensors").exists():
             weights = task.load(model)
             story["model"] = trainer.digest(weights)
@@ -97,6 +99,13 @@ class Gatherer:
         story["refusals_listed"] = len(refusals)
         story["own_refusals_listed"] = sorted(mirrored & refusals.keys())
         self.listed.update(refusals)
+
+    def _export(self, station: Station, story: dict) -> None:
+        with tempfile.TemporaryDirectory() as scratch:
+            file = Path(scratch, "model.safetensors")
+            self._ask(["export", self.machine.folder(station), file], story)
+            if file.exists():
+                story["exported"] = trainer.digest(task.load(file))
 
     def _history(self, files: list[Path], story: dict) -> Iterator[tuple[float, str, str]]:
         with tempfile.TemporaryDirectory() as scratch:

@@ -25,7 +25,7 @@ from .plan import Plan, Station
 
 MIRROR_S = 0.05
 SCRAPE_S = 0.5
-GAUGES = ["trainer_steps_total", "updates_accepted_total", "leading", "council_voting"]
+GAUGES = ["trainer_steps_total", "updates_accepted_total", "leading", "council_voting", "healthy"]
 
 
 @dataclass(frozen=True)
@@ -93,16 +93,19 @@ class Machine:
 
     def _send_junk(self) -> None:
         """Plays a stranger at this machine's doors, once a second."""
-        doors = [station.address.rsplit(":", 1) for station in self.stations if station.address]
-        while doors:
+        listeners = [station for station in self.stations if station.address]
+        while listeners:
             time.sleep(1)
-            host, port = random.choice(doors)
+            station = random.choice(listeners)
+            host, port = station.address.rsplit(":", 1)
             junk = random.choice([b"", b"\x16\x03\x01\x02\x00\x01"]) + random.randbytes(5000)
             try:
                 with socket.create_connection((host, int(port)), timeout=1) as door:
                     door.sendall(junk)
             except OSError:
                 continue
+            with (self.evidence(station) / "junk").open("a") as sent:
+                print(time.time(), file=sent)
 
 
 class Witness:

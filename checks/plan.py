@@ -12,8 +12,9 @@ from pathlib import Path
 STOPPED = {"kill", "power", "pause", "replace"}
 #: Faults under which the docs let a station's updates, and their arrival at it, be delayed.
 AWAY = STOPPED | {"cut", "one-way"}
-#: The rest earn no excuse.
-KINDS = AWAY | {"slow-disk", "full-disk", "skew"}
+#: Faults that may put off an update's acceptance, but not its delivery.
+BAD_DISK = {"slow-disk", "full-disk"}
+KINDS = AWAY | BAD_DISK | {"skew"}
 
 
 @dataclass(frozen=True)
@@ -76,6 +77,8 @@ class Fault:
     end_s: float
     #: For "skew": how far the clocks were set forward. It must be far longer than the run.
     skew_s: float = 0.0
+    #: Whether it was meant to hit the leader.
+    aimed: bool = False
 
     def __post_init__(self) -> None:
         if self.kind not in KINDS:

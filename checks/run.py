@@ -90,6 +90,7 @@ class Run:
                 for line in lines:
                     if abs(line[at] - fault.skew_s - fault.begin_s) < abs(fault.skew_s) / 2:
                         line[at] -= fault.skew_s
+                        story["skewed"] = True
 
     def machine_of(self, station: int) -> int:
         return self.plan.stations[station].machine

@@ -229,9 +229,30 @@ def identical_models(run: Run) -> Finding:
     for story in run.stories:
         finals = {story["model"] or None, *(note[0] for note in run.diary(story, "final"))} - {None}
         found.require(bool(finals), f"station {story['number']} has no final model")
+        found.require(story["exported"] in [*finals], f"station {story['number']} exports another")
         models.update(finals)
     found.require(len(models) == 1, f"the models differ: {list(models.values())}")
     found.figures = {"stations": models.total(), "different_models": len(models)}
+    return found
+
+
+def offices(run: Run) -> Finding:
+    """A partly trusted station never leads, votes, or is anybody's parent."""
+    found, partly = Finding(), [station for station in run.plan.stations if not station.trusted]
+    first_id = len(run.plan.stations) - len(partly)
+    for station in partly:
+        story = run.stories[station.number]
+        samples = (n for life in story["lives"] for n in life["notes"] if n[1] == "metrics")
+        is_seated = story["leading"] or any(sample[4] or sample[5] for sample in samples)
+        found.require(not is_seated, f"station {station.number} is partly trusted, and had a seat")
+    parents = [fields["parent"] for story in run.stories for _, fields in story["parent"]]
+    for parent in set(parents) - {None}:
+        found.require(parent < first_id, f"id {parent} is partly trusted, and was a parent")
+    found.figures = {
+        "partly_trusted": len(partly),
+        "changes_of_parent": len(parents),
+        "leaders": sum(fields["leading"] for s in run.stories for _, fields in s["leading"]),
+    }
     return found
 
 
@@ -265,5 +286,6 @@ CHECKS = [
     books_kept,
     norm_bound,
     identical_models,
+    offices,
     no_crashes,
 ]

@@ -2,9 +2,11 @@
 
 from __future__ import annotations
 
+from itertools import pairwise
+
 import numpy as np
 
-from .plan import AWAY, STOPPED, Fault
+from .plan import AWAY, BAD_DISK, KINDS, STOPPED, Fault
 from .run import Finding, Run
 from .safety import ONSET_S
 
@@ -175,6 +177,85 @@ def pace(run: Run) -> Finding:
     return found
 
 
+def acceptance(run: Run) -> Finding:
+    """Every station's steps keep becoming updates, even while it is cut off.
+
+    Without this, a station could keep every other promise by accepting nothing.
+    """
+    found, plan, longest_s = Finding(), run.plan, 0.0
+    accepted = [sorted(update[1] for update in story["accepted"]) for story in run.stories]
+    begin_s = max(story["books"][0][0] for story in run.stories if story["books"])
+    end_s = max(times[-1] for times in accepted if times)
+    # A wild trainer's steps are rightly left out.
+    for station in (station for station in plan.stations if not station.wild):
+        who, times = f"station {station.number}", accepted[station.number]
+        faults = run.faults_on(station.number, AWAY | BAD_DISK)
+        for before, after in pairwise([begin_s, *(t for t in times if t > begin_s), end_s]):
+            if any(f.begin_s < after and before < _recovered_s(run, f) for f in faults):
+                continue
+            wait_s = after - before - 1 / station.steps_per_s
+            longest_s = max(longest_s, wait_s)
+            if wait_s > plan.delivery_s + plan.repair_s:
+                found.breaches.append(f"{who} accepted nothing for {after - before:.1f} s")
+        for fault in run.faults_on(station.number, AWAY - STOPPED):
+            went_on = any(fault.begin_s + ONSET_S < at_s < fault.end_s for at_s in times)
+            found.require(went_on, f"{who} accepted nothing during {fault.name}")
+    found.figures = {"longest_wait_s": round(longest_s, 3)}
+    return found
+
+
+def health(run: Run) -> Finding:
+    """A station says that it is unwell while it is cut off or its disk refuses writes, and that it
+    is well again afterwards."""
+    found, alarms = Finding(), 0
+    for story in run.stories:
+        who = f"station {story['number']}"
+        spells = [
+            (f.begin_s + run.plan.repair_s, f) for f in run.faults_on(story["number"], {"cut"})
+        ]
+        for fault in run.faults_on(story["number"], {"full-disk"}):
+            refusals = [at_s for at_s, _ in story["trouble"] if at_s > fault.begin_s]
+            spells += [(min(refusals) + ONSET_S, fault)] if refusals else []
+        for begin_s, fault in spells:
+            said = [n[6] for life in _metrics(story, begin_s, fault.end_s - ONSET_S) for n in life]
+            found.require(not any(said), f"{who} said that it was well during {fault.name}")
+            alarms += len(said)
+        since_s = max((f.end_s for f in run.faults_on(story["number"], KINDS)), default=0)
+        said = [sample[6] for life in _metrics(story, since_s, np.inf) for sample in life]
+        found.require(any(said), f"{who} never said that it was well again")
+    found.figures = {"samples_in_trouble": alarms}
+    return found
+
+
+def faults_bit(run: Run) -> Finding:
+    """A check of the test itself: each fault left its mark, and hit the leader if it was meant to.
+
+    A slow disk leaves no sure mark.
+    """
+    found, arrivals = Finding(), _arrivals(run)
+    for fault in run.faults:
+        found.require(not fault.aimed or _hit(run, fault)["leader"], f"{fault.name} missed its aim")
+        for machine in fault.machines:
+            numbers = [station.number for station in run.plan.on(machine)]
+            stories, times = [run.stories[number] for number in numbers], arrivals[numbers]
+            middle_s = fault.begin_s + fault.length_s / 2
+            marks = {
+                "slow-disk": True,
+                "full-disk": any(story["trouble"] for story in stories),
+                "skew": all(story["skewed"] for story in stories),
+            }
+            was_deaf = not (abs(times - middle_s) < fault.length_s / 8).any()
+            found.require(
+                marks.get(fault.kind, was_deaf), f"{fault.name} left no mark on {machine}"
+            )
+    kinds = {verdict.kind for verdict in run.verdicts.values()}
+    if any(fault.kind == "cut" for fault in run.faults):
+        found.require(len(kinds) == 3, f"the cuts led to no verdicts but {sorted(kinds)}")
+    found.figures = {"junk_sent": sum(len(story["junk"]) for story in run.stories)}
+    found.require(found.figures["junk_sent"] > 0, "no junk was sent")
+    return found
+
+
 def accuracy(run: Run) -> Finding:
     """Every final model is within a point of the synchronous baseline."""
     scores = [story["accuracy"] for story in run.stories if story["model"]]
@@ -184,4 +265,4 @@ def accuracy(run: Run) -> Finding:
     return found
 
 
-CHECKS = [delivery, losses_are_recent, repair, pace, accuracy]
+CHECKS = [delivery, losses_are_recent, repair, pace, acceptance, health, faults_bit, accuracy]

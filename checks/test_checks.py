@@ -15,6 +15,7 @@ from pathlib import Path
 import pytest
 
 from . import safety, speed
+from .plan import Fault
 from .rehearsal import rehearse
 from .run import Run
 
@@ -176,6 +177,22 @@ def a_trainer_ends_with_other_weights(run):
     trainer_diary(run)[-1][2] = "other"
 
 
+@caught_by(safety.identical_models, "exports another")
+def an_export_is_not_the_final_model(run):
+    run.stories[0]["exported"] = "other"
+
+
+@caught_by(safety.offices, "had a seat")
+def a_partly_trusted_station_votes(run):
+    number = next(station.number for station in run.plan.stations if not station.trusted)
+    run.stories[number]["lives"][0]["notes"].append([0, "metrics", 0, 0, 0, 1, 1])
+
+
+@caught_by(safety.offices, "was a parent")
+def a_partly_trusted_station_relays(run):
+    run.stories[0]["parent"].append([0, {"parent": len(run.stories) - 1}])
+
+
 @caught_by(safety.no_crashes, "exited")
 def a_station_crashes_before_it_is_killed(run):
     run.stories[0]["lives"][0]["notes"].append([0, "exit", 101])
@@ -209,6 +226,57 @@ def bystanders_slow_down(run):
         steps = 0.949 * station.steps_per_s * fault.length_s
         notes = [[fault.begin_s, "metrics", 0], [fault.end_s, "metrics", steps]]
         story["lives"] = [{"notes": notes}]
+
+
+@caught_by(speed.acceptance, "station 0 accepted nothing for")
+def a_station_steps_and_accepts_nothing(run):
+    run.faults.clear()
+    run.stories[0]["accepted"].clear()
+
+
+@caught_by(speed.acceptance, "accepted nothing during the cut")
+def a_station_that_is_cut_off_drops_its_steps(run):
+    run.faults.append(Fault("the cut", "cut", [0], 0, 45))
+
+
+@caught_by(speed.health, "well during the cut")
+def a_station_that_is_cut_off_says_that_it_is_well(run):
+    run.faults.append(Fault("the cut", "cut", [0], 0, 45))
+    run.stories[0]["lives"][0]["notes"].append([30, "metrics", 0, 0, 0, 0, 1])
+
+
+@caught_by(speed.health, "well during the flood")
+def a_station_with_a_full_disk_says_that_it_is_well(run):
+    run.faults.append(Fault("the flood", "full-disk", [0], 0, 15))
+    run.stories[0]["trouble"].append([2, {}])
+    run.stories[0]["lives"][0]["notes"].append([9, "metrics", 0, 0, 0, 0, 1])
+
+
+@caught_by(speed.health, "station 0 never said")
+def an_alarm_never_ends(run):
+    for life in run.stories[0]["lives"]:
+        life["notes"] = [[*note[:6], 0] for note in life["notes"]]
+
+
+@caught_by(speed.faults_bit, "the cut left no mark")
+def a_cut_lets_seals_through(run):
+    at_s = next(at_s for at_s, event, _ in run.stories[0]["books"] if event == "applied")
+    run.faults.append(Fault("the cut", "cut", [0], at_s - 5, at_s + 5))
+
+
+@caught_by(speed.faults_bit, "the flood left no mark")
+def a_disk_never_fills(run):
+    run.faults.append(Fault("the flood", "full-disk", [0], 0, 15))
+
+
+@caught_by(speed.faults_bit, "the leap left no mark")
+def the_clocks_stay_right(run):
+    run.faults.append(Fault("the leap", "skew", [0], 0, 15, skew_s=3600))
+
+
+@caught_by(speed.faults_bit, "missed its aim")
+def a_fault_misses_the_leader(run):
+    run.faults.append(Fault("the crawl", "slow-disk", [0], 0, 15, aimed=True))
 
 
 @caught_by(speed.accuracy, "98.99% is over a point")

@@ -51,10 +51,10 @@ pub struct RunArgs {
     /// Note every parcel that arrives in the stations' records
     #[arg(long)]
     with_heard: bool,
-    /// Skip the baselines, and so the check of accuracy
+    /// Skip the baseline, and so the check of accuracy
     #[arg(long)]
     no_baseline: bool,
-    /// Run the gossip baseline even if it will take long
+    /// Also run the gossip baseline, which can take minutes
     #[arg(long)]
     gossip: bool,
     /// The stations that serve the live page and metrics [default: a leaf that no fault names]

@@ -11,7 +11,7 @@ use crate::scenario::Scenario;
 
 /// The pass mark is this many points under the synchronous baseline.
 pub const MARGIN: f32 = 1.0;
-/// Gossip is run unasked if one rate costs at most this many parameters × rows: about a minute of
+/// A race includes gossip if one rate costs at most this many parameters × rows: about a minute of
 /// one core.
 const GOSSIP_BUDGET: f64 = 3e11;
 

@@ -44,16 +44,16 @@ pub struct Options {
     pub with_vectors: bool,
     /// Whether they note every parcel that arrives.
     pub with_heard: bool,
-    /// Whether to run the synchronous baseline, and gossip if that is cheap.
+    /// Whether to run the synchronous baseline.
     pub baseline: bool,
-    /// Whether to run gossip, whatever it costs.
+    /// Whether to run gossip too, which can take minutes.
     pub gossip: bool,
     /// The stations that serve a monitor. If none is named, the lab picks one.
     pub monitors: Vec<usize>,
 }
 
 impl Options {
-    /// The usual options: lean records, and the baselines.
+    /// The usual options: lean records, and the synchronous baseline.
     pub fn new(out: PathBuf) -> Options {
         let monitors = Vec::new();
         Options {

@@ -190,9 +190,8 @@ fn run_baselines(
 ) -> (Option<Outcome>, Option<Outcome>) {
     let Some((task, mlp)) = founding.workload.built_in() else { return (None, None) };
     let baselines = Baselines::new(scenario, task, mlp);
-    let gossip = options.gossip || options.baseline && baselines.gossip_is_cheap();
     let synchronous = options.baseline.then(|| baselines.synchronous(scenario.baseline_steps()));
-    (synchronous, gossip.then(|| baselines.gossip()))
+    (synchronous, options.gossip.then(|| baselines.gossip()))
 }
 
 fn spans(layout: &Layout) -> Vec<Vec<[usize; 2]>> {

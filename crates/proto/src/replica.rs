@@ -15,8 +15,8 @@ use crate::{Chain, Digest, FragmentId, Layout, Packed, Rejection, Round, Seal, V
 
 /// The least memory given to recent seals. A large model gets a byte for each parameter.
 const RECENT_BYTES: usize = 4 << 20;
-/// A small model's books and state are quicker to send than more seals than this.
-const RECENT_SEALS: usize = 512;
+/// A fragment's image is as long as about twenty of its sums, so a long replay is the slow way back.
+const RECENT_SWEEPS: usize = 64;
 
 /// One fragment's state after one of its rounds.
 #[derive(Clone)]
@@ -168,7 +168,7 @@ impl Replica {
         }
         self.recent_bytes += sealed.bytes;
         self.recent.push_back(sealed);
-        let most = RECENT_SEALS.max(8 * self.layout.fragments as usize);
+        let most = RECENT_SWEEPS * self.layout.fragments as usize;
         while self.recent.len() > most
             || self.recent.len() > 1 && self.recent_bytes > RECENT_BYTES.max(self.layout.parameters)
         {

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use relaywood_proto::{Event, MS, Micros, SECOND, Trust};
+use relaywood_proto::{Event, MS, Micros, SECOND, StationId, Trust};
 use relaywood_sim::{Fault, Happening, Harm, Loss, Scenario, Target, World};
 
 const FAULT_AT: Micros = 10 * SECOND;
@@ -104,4 +104,20 @@ fn a_partly_trusted_station_is_repaired_as_fast_as_any() {
             [0, 1].map(|kind| waits.iter().map(|pair| pair[kind]).max().unwrap());
         assert!(partly <= trusted + 300 * MS, "{partly} against {trusted}");
     }
+}
+
+#[test]
+fn a_station_that_was_long_away_does_not_replay_all_that_it_missed() {
+    let (away, back_at) = (StationId(7), 40 * SECOND);
+    let mut scenario = Scenario { calm_at: back_at, ..Scenario::quiet(8, 2) };
+    scenario.set_model(4000, 1);
+    scenario.machines[away.index()].link_mbit = 2.0;
+    let target = Target::Stations(vec![away]);
+    scenario.faults = vec![Fault { at: FAULT_AT, span: back_at, target, harm: KILL }];
+    let mut world = World::new(scenario);
+    world.run_until(back_at + 3 * SECOND / 2).unwrap();
+
+    let statuses = BTreeMap::from_iter(world.nodes().map(|(id, node)| (id, node.status())));
+    let behind = statuses[&StationId(0)].round.since(statuses[&away].round);
+    assert!(statuses[&away].whole && behind <= 2, "{behind} rounds behind");
 }

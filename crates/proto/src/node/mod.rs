@@ -298,7 +298,7 @@ impl Node {
             self.reject(link, reason);
         }
         if let Link::Out(peer) = link {
-            self.uplink.shun_liar(self.now, peer);
+            self.uplink.shunned.add_liar(self.now, peer);
             // The edge's tallies can no longer be relied on.
             if self.uplink.parent().is_some_and(|parent| parent.station == peer) {
                 self.change_parent(None, "the parent sent something wrong");

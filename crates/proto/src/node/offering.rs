@@ -297,7 +297,7 @@ impl Node {
             if let Some(parent) =
                 self.uplink.parent().filter(|_| count >= MISSES && self.now - since > patience)
             {
-                self.uplink.shun(
+                self.uplink.shunned.add(
                     self.now,
                     parent.station,
                     Some("offers kept missing their rounds"),

@@ -1,0 +1,62 @@
+//! The parents that this station has had to leave, and keeps away from for a while.
+
+use std::collections::BTreeMap;
+
+use crate::{Micros, SECOND, StationId};
+
+/// How long a station stays away. It doubles each time that it has to leave the same parent again.
+const FIRST_SPELL: Micros = 5 * SECOND;
+const MAX_DOUBLINGS: u32 = 4;
+const LIAR_SPELL: Micros = 30 * SECOND;
+/// This long after a spell has ended, the next one is a first spell again.
+const FORGET_AFTER: Micros = 60 * SECOND;
+
+#[derive(Clone, Copy)]
+pub(super) struct Shun {
+    until: Micros,
+    count: u32,
+    /// What the station was caught doing. There is nothing if it was only silent or slow.
+    pub fault: Option<&'static str>,
+}
+
+#[derive(Default)]
+pub(crate) struct Shunned(BTreeMap<StationId, Shun>);
+
+impl Shunned {
+    /// Avoids `station` for a while. With a `fault`, even when there is no other parent at hand.
+    pub fn add(&mut self, now: Micros, station: StationId, fault: Option<&'static str>) {
+        self.0.retain(|_, shun| now < shun.until + FORGET_AFTER);
+        let shun = self.0.entry(station).or_insert(Shun { until: now, count: 0, fault });
+        if now >= shun.until {
+            let until = now + (FIRST_SPELL << shun.count.min(MAX_DOUBLINGS));
+            *shun = Shun { until, count: shun.count + 1, fault };
+        }
+        shun.fault = shun.fault.or(fault);
+    }
+
+    /// Avoids a station that has sent something wrong. That is no accident, so it is for longer.
+    pub fn add_liar(&mut self, now: Micros, station: StationId) {
+        self.add(now, station, Some("the parent sent something wrong"));
+        self.0.entry(station).and_modify(|shun| shun.until = shun.until.max(now + LIAR_SPELL));
+    }
+
+    /// The spell that `station` is in now, if any.
+    pub(super) fn get(&self, now: Micros, station: StationId) -> Option<Shun> {
+        self.0.get(&station).copied().filter(|shun| now < shun.until)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_spell_doubles_when_trouble_recurs_and_is_forgotten_when_it_does_not() {
+        let (mut shunned, parent) = (Shunned::default(), StationId(3));
+        let mut spell_s = |from_s: i64| {
+            shunned.add(from_s * SECOND, parent, None);
+            (from_s..).take_while(|at_s| shunned.get(at_s * SECOND, parent).is_some()).count()
+        };
+        assert_eq!([0, 10, 30, 200].map(&mut spell_s), [5, 10, 20, 5]);
+    }
+}

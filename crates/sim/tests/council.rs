@@ -145,3 +145,23 @@ fn one_stall_of_the_disks_does_not_slow_the_elections_that_follow() {
         world.run().unwrap();
     }
 }
+
+/// While 2 is away, 1's seat goes to 3. Then 0 goes back to before all that, and meets 1 and 2 alone.
+#[test]
+fn a_former_member_still_tells_what_it_acknowledged() {
+    let mut scenario = Scenario { calm_at: CALM_AT, ..Scenario::quiet(4, 1) };
+    scenario.settings.council_size = Some(3);
+    // The founders are in one region, so a seat goes to the first station from another.
+    scenario.machines[3].region = 1;
+    scenario.machines[3].joins_at = 3 * SECOND;
+    scenario.faults = vec![
+        fault(2_000, 10_000, &[2], crash(Loss::Unsynced)),
+        fault(7_000, 10_000, &[0], crash(Loss::Recent(6 * SECOND))),
+        fault(7_000, 10_000, &[1], crash(Loss::Unsynced)),
+        fault(7_000, 20_000, &[3], crash(Loss::Unsynced)),
+    ];
+    let mut world = World::new(scenario);
+    world.run_until(7 * SECOND).unwrap();
+    assert_eq!(world.record().council(), [0, 2, 3].map(StationId));
+    assert_eq!(world.run().unwrap().disks_lost, 1);
+}

@@ -8,6 +8,7 @@
 //! | `election` | when to stand for the lead |
 //! | `writes` | nothing is promised before it is on the disk |
 //! | `rejoin` | earning the vote back after a start |
+//! | `outsider` | what a station with no seat keeps, and answers |
 //! | `leading` | what only a leader does |
 //! | `handover` | when a leader makes way for another |
 //! | `seats` | who sits, and how a member is replaced |
@@ -17,6 +18,7 @@ mod election;
 mod handover;
 mod leading;
 mod log;
+mod outsider;
 mod rejoin;
 pub(crate) mod seats;
 mod wire;
@@ -30,9 +32,10 @@ use self::election::{ELECTION_TICKS, HEARTBEAT_TICKS, Timer};
 use self::leading::Office;
 use self::log::Log;
 pub(crate) use self::log::founding_log;
+pub(crate) use self::outsider::Outsider;
 use self::rejoin::{Inquiry, Rejoin};
 pub use self::wire::CouncilMessage;
-use self::wire::{Body, Entry, Purpose, RaftMessage, Standing, raft_id, station_of};
+use self::wire::{Body, Entry, Purpose, RaftMessage, raft_id, station_of};
 use self::writes::Writes;
 use crate::effects::Effects;
 use crate::{File, Link, Message, Micros, Round, StationId};
@@ -72,17 +75,6 @@ pub(crate) struct Council {
     delivered: u64,
     /// The checkpoint before the latest. The log is kept back to it, for members that are behind.
     retained: (Round, Round),
-}
-
-/// The answer of a station with no seat to a member that is rejoining.
-pub(crate) fn answer_without_seat(
-    from: StationId,
-    message: &CouncilMessage,
-    effects: &mut Effects,
-) {
-    if let Body::Rejoin { nonce, .. } = message.0 {
-        send(from, Body::Standing { nonce, standing: Standing::default() }, effects);
-    }
 }
 
 fn send(to: StationId, body: Body, effects: &mut Effects) {

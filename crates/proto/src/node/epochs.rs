@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use rand::Rng;
 
 use super::Node;
-use crate::council::{self, Council};
+use crate::council::{self, Council, Outsider};
 use crate::guard::Budgets;
 use crate::relay::Relay;
 use crate::{Chain, Event, Excerpt, File, Link, Message, Micros, Rejection, StationId, Ticket};
@@ -113,7 +113,7 @@ impl Node {
         self.chain = Chain::resume(self.chain.layout().clone(), excerpt.seal, excerpt.books)?;
         self.effects.event(Event::Restored { round: self.chain.round(), from });
         (self.applied_at, self.progress_at) = (self.now, self.now);
-        self.council = None;
+        (self.council, self.outsider) = (None, Outsider::default());
         let erasing = Some(self.effects.replace(File::Council, Vec::new()));
         self.epochs = Epochs { erasing, ..Epochs::default() };
         self.checkpoints.forget(self.now);

@@ -3,14 +3,12 @@
 use rand::Rng;
 
 use super::Node;
-use crate::council::{self, Circumstances, Council};
+use crate::council::{Circumstances, Council};
 use crate::guard::Quarantines;
 use crate::links::BEAT;
 use crate::sealer::{Desk, MAX_WINDOW, Proposal, Sealer};
 use crate::steward::Steward;
-use crate::{
-    Amendment, CouncilMessage, Event, File, Order, Rejection, Report, Round, SECOND, StationId,
-};
+use crate::{Amendment, CouncilMessage, Event, Order, Rejection, Report, Round, SECOND, StationId};
 
 /// One term as the root of the tree.
 pub(super) struct Leadership {
@@ -63,7 +61,7 @@ impl Node {
                 council.handle_message(self.now, peer, message, &mut self.effects);
             }
             Some(_) => {}
-            None => council::answer_without_seat(peer, &message, &mut self.effects),
+            None => self.outsider.answer(peer, &message, &mut self.effects),
         }
         Ok(())
     }
@@ -118,22 +116,15 @@ impl Node {
 
     fn take_or_leave_seat(&mut self) {
         let seated = self.chain.books().council.contains(&self.me);
-        match &self.council {
-            None if seated => {
-                self.council = Some(Council::new(
-                    self.now,
-                    self.me,
-                    self.rng.random(),
-                    &[],
-                    &mut self.effects,
-                ));
-            }
-            // Books that are older than the log may simply not know of the seat yet.
-            Some(council) if !seated && self.chain.round() >= council.committed_round() => {
-                self.council = None;
-                self.effects.replace(File::Council, Vec::new());
-            }
-            _ => {}
+        if seated && self.council.is_none() {
+            let (records, nonce) = (std::mem::take(&mut self.outsider).records, self.rng.random());
+            self.council =
+                Some(Council::new(self.now, self.me, nonce, &records, &mut self.effects));
+        }
+        // Books that are older than the log may simply not know of the seat yet.
+        let round = self.chain.round();
+        if let Some(council) = self.council.take_if(|c| !seated && round >= c.committed_round()) {
+            self.outsider = council.leave(&mut self.effects);
         }
     }
 

@@ -27,7 +27,7 @@ use self::offering::{Cadence, Fence};
 use crate::census::Census;
 use crate::checkpoint::{self, Checkpoints};
 use crate::children::{Children, Guest};
-use crate::council::{self, Council};
+use crate::council::{self, Council, Outsider};
 use crate::effects::Effects;
 use crate::genesis::first_params;
 use crate::guard::{Budgets, Conduct, Request};
@@ -153,6 +153,7 @@ pub struct Node {
     census: Census,
 
     council: Option<Council>,
+    outsider: Outsider,
     leadership: Option<Leadership>,
     epochs: Epochs,
 }
@@ -222,6 +223,7 @@ impl Node {
             conduct: Conduct::new(layout.fragments),
             census: Census::default(),
             council,
+            outsider: Outsider::default(),
             leadership: None,
             epochs: Epochs::default(),
             plan,

@@ -1,0 +1,39 @@
+//! A station with no seat.
+//!
+//! One that has lost its seat keeps its log. Members with old logs may still count it among the voters,
+//! and if it had forgotten what it acknowledged, it would be one more lost disk than they allow for.
+
+use bytes::Bytes;
+
+use super::wire::{Body, Standing};
+use super::{Council, CouncilMessage, send};
+use crate::effects::Effects;
+use crate::{File, StationId};
+
+#[derive(Default)]
+pub(crate) struct Outsider {
+    /// The log from its last seat, if it has had one. It starts from there if it is seated again.
+    pub records: Vec<Bytes>,
+    standing: Standing,
+}
+
+impl Outsider {
+    /// Answers a member that is rejoining. We take no part in any term, so any counts as raised.
+    pub fn answer(&self, from: StationId, message: &CouncilMessage, effects: &mut Effects) {
+        if let Body::Rejoin { nonce, raise_to } = message.0 {
+            let standing = Standing { term: raise_to, led: false, ..self.standing.clone() };
+            send(from, Body::Standing { nonce, standing }, effects);
+        }
+    }
+}
+
+impl Council {
+    /// Gives up the seat. The members that remain have the committed entries, so those are dropped.
+    pub fn leave(mut self, effects: &mut Effects) -> Outsider {
+        let (standing, applied) = (self.standing(), self.log().applied.clone());
+        self.raft.mut_store().compact(applied.position.index, applied.round);
+        let records = self.log().records();
+        effects.replace(File::Council, records.clone());
+        Outsider { records, standing }
+    }
+}

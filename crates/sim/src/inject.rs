@@ -33,7 +33,7 @@ impl World {
         self.count_voters();
         for id in self.ids() {
             // A disk from when its station was the only voter says that it may seal alone.
-            if self.has_had_three_voters || self.genesis.council != [id] {
+            if self.has_had_three_voters || self.scenario.reckless || self.genesis.council != [id] {
                 self.hosts[id.index()].disk.take_copy(now);
             }
         }

@@ -165,3 +165,27 @@ fn a_former_member_still_tells_what_it_acknowledged() {
     assert_eq!(world.record().council(), [0, 2, 3].map(StationId));
     assert_eq!(world.run().unwrap().disks_lost, 1);
 }
+
+/// The founder was alone at first, and the disk from that time says that it needs nobody's vote.
+#[test]
+fn a_founder_with_its_first_disk_asks_the_others_before_it_seals_alone() {
+    for away_until_ms in [10_100, 20_000] {
+        let mut scenario = Scenario { calm_at: CALM_AT, reckless: true, ..Scenario::quiet(3, 1) };
+        scenario.machines[1..].iter_mut().for_each(|machine| machine.joins_at = 4 * SECOND);
+        scenario.faults = vec![fault(10_000, away_until_ms, &[0], crash(Loss::Recent(7 * SECOND)))];
+        assert_eq!(World::new(scenario).run().unwrap().disks_lost, 1);
+    }
+}
+
+/// A council of one cannot survive an old disk. It must stop, and not fork.
+#[test]
+fn no_round_is_sealed_again_while_a_witness_has_it_in_its_books() {
+    let mut scenario = Scenario { calm_at: CALM_AT, reckless: true, ..Scenario::quiet(4, 1) };
+    scenario.settings.council_size = Some(1);
+    scenario.faults = vec![fault(10_000, 11_000, &[0], crash(Loss::Recent(5 * SECOND)))];
+    let mut world = World::new(scenario);
+    world.run_until(11 * SECOND).unwrap();
+    let round = world.record().round();
+    world.run_until(CALM_AT).unwrap();
+    assert_eq!(world.record().round(), round);
+}

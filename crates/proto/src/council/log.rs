@@ -88,9 +88,9 @@ impl Log {
         self.get(self.hard.commit).map_or(self.base.position, |entry| entry.position)
     }
 
-    /// The last round that is sealed by then.
-    pub fn committed_round(&self) -> Round {
-        let unapplied = self.applied.position.index + 1..=self.hard.commit;
+    /// The last round that the entries up to `index` seal. It must not be before `applied`.
+    pub fn round_at(&self, index: u64) -> Round {
+        let unapplied = self.applied.position.index + 1..=index;
         let round = |index| match self.get(index)?.purpose {
             Purpose::Seal(round) => Some(round),
             _ => None,

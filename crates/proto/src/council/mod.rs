@@ -38,7 +38,7 @@ pub use self::wire::CouncilMessage;
 use self::wire::{Body, Entry, Purpose, RaftMessage, raft_id, station_of};
 use self::writes::Writes;
 use crate::effects::Effects;
-use crate::{File, Link, Message, Micros, Round, StationId};
+use crate::{Chain, File, Link, Message, Micros, Round, StationId};
 
 /// A member with this many entries that it cannot drop takes no more.
 const MAX_ENTRIES: usize = 1 << 14;
@@ -47,6 +47,8 @@ const MAX_ENTRIES: usize = 1 << 14;
 pub(crate) struct Circumstances<'a> {
     /// The seats according to the books, best link first.
     pub seats: &'a [StationId],
+    /// The newest seal, and the books.
+    pub chain: &'a Chain,
     /// The newest round that the books and every fragment have reached. The log can take them on.
     pub reached: Option<Round>,
     /// The newest round that checkpoints cover.
@@ -73,6 +75,8 @@ pub(crate) struct Council {
     offered: Option<(StationId, RaftMessage)>,
     /// The last entry that the node has taken.
     delivered: u64,
+    /// The last round in the node's books.
+    sealed: Round,
     /// The checkpoint before the latest. The log is kept back to it, for members that are behind.
     retained: (Round, Round),
 }
@@ -125,6 +129,7 @@ impl Council {
             resigned_term: None,
             offered: None,
             delivered,
+            sealed: Round(0),
             retained: (round, round),
         }
     }
@@ -140,7 +145,7 @@ impl Council {
 
     /// The last round that this member knows to be committed.
     pub fn committed_round(&self) -> Round {
-        self.log().committed_round()
+        self.log().round_at(self.log().committed().index)
     }
 
     pub fn is_voting(&self) -> bool {
@@ -237,6 +242,7 @@ impl Council {
     }
 
     pub fn advance(&mut self, now: Micros, around: &Circumstances, effects: &mut Effects) {
+        self.sealed = around.chain.round();
         let timeout = self.election_timeout(now, around);
         if self.awaited_checkpoint().is_some_and(|round| Some(round) <= around.durable)
             && let Some(message) =

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use super::wire::{Body, Standing};
 use super::{Council, CouncilMessage, send};
 use crate::effects::Effects;
-use crate::{File, StationId};
+use crate::{File, Round, StationId};
 
 #[derive(Default)]
 pub(crate) struct Outsider {
@@ -19,9 +19,15 @@ pub(crate) struct Outsider {
 
 impl Outsider {
     /// Answers a member that is rejoining. We take no part in any term, so any counts as raised.
-    pub fn answer(&self, from: StationId, message: &CouncilMessage, effects: &mut Effects) {
+    pub fn answer(
+        &self,
+        from: StationId,
+        message: &CouncilMessage,
+        sealed: Round,
+        effects: &mut Effects,
+    ) {
         if let Body::Rejoin { nonce, raise_to } = message.0 {
-            let standing = Standing { term: raise_to, led: false, ..self.standing.clone() };
+            let standing = Standing { term: raise_to, led: false, sealed, ..self.standing.clone() };
             send(from, Body::Standing { nonce, standing }, effects);
         }
     }

@@ -11,18 +11,25 @@
 //!   every majority.
 //!
 //! Either way it votes for no log below the floor, and does not stand until its own has reached it.
+//!
+//! More disks may be old than that allows for, and a lone voter has nobody to overlap with. So no floor
+//! is taken while anyone who answers has a seal that none of the logs has, and a lone voter asks some
+//! *witnesses* as well. The council then stays down rather than seal a round again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::election::ELECTION_TICKS;
 use super::wire::{Body, Position, Standing};
-use super::{Circumstances, Council, send};
+use super::{Circumstances, Council, CouncilMessage, send};
 use crate::effects::Effects;
 use crate::links::BEAT;
 use crate::{Micros, StationId};
 
 /// More terms than any failing election goes through.
 pub(super) const TERM_LEAP: u64 = 1 << 20;
+
+/// How many stations a lone voter asks whether the run has gone on without it.
+const WITNESSES: usize = 8;
 
 pub(super) enum Rejoin {
     Asking(Inquiry),
@@ -43,6 +50,7 @@ pub(super) struct Inquiry {
     /// When the inquiry began, or last heard of a leader.
     leaderless_since: Micros,
     answers: BTreeMap<StationId, Standing>,
+    witnesses: Vec<StationId>,
 }
 
 impl Inquiry {
@@ -53,6 +61,7 @@ impl Inquiry {
             asked_at: None,
             leaderless_since: now,
             answers: BTreeMap::new(),
+            witnesses: Vec::new(),
         }
     }
 
@@ -84,8 +93,12 @@ impl Inquiry {
         let logs = answers.iter().filter_map(|standing| standing.last);
         let majority = voters.len() / 2 + 1;
         let everyone = answers.len() == voters.len() && logs.clone().count() >= majority;
-        let enough = logs.clone().count() > majority && now - self.leaderless_since > grace;
-        if !everyone && !enough {
+        let has_waited = now - self.leaderless_since > grace;
+        let enough = logs.clone().count() > majority && has_waited;
+        let witnessed = has_waited || self.witnesses.iter().all(|id| self.answers.contains_key(id));
+        let logged = answers.iter().map(|standing| standing.logged).max();
+        let forgotten = self.answers.values().any(|standing| Some(standing.sealed) > logged);
+        if !(everyone || enough) || !witnessed || forgotten {
             return None;
         }
         if self.raise_to > 0 {
@@ -116,7 +129,35 @@ impl Council {
         let last = Position { term: raft.raft_log.last_term(), index: raft.raft_log.last_index() };
         let led = raft.leader_id != 0 && raft.election_elapsed < ELECTION_TICKS;
         let voters = (self.log().applied.position, self.log().applied.voters.clone());
-        Standing { term: raft.term, last: has_log.then_some(last), led, voters }
+        let (logged, sealed) = (self.log().round_at(last.index), self.sealed);
+        Standing { term: raft.term, last: has_log.then_some(last), led, voters, logged, sealed }
+    }
+
+    /// The stations that this member is asking, besides the other members.
+    pub fn witnesses(&self) -> &[StationId] {
+        match &self.rejoin {
+            Rejoin::Asking(inquiry) => &inquiry.witnesses,
+            _ => &[],
+        }
+    }
+
+    /// A station that is no member may be one's witness, or ask us to be its own. It changes no term.
+    pub fn handle_stranger(
+        &mut self,
+        now: Micros,
+        from: StationId,
+        message: CouncilMessage,
+        effects: &mut Effects,
+    ) {
+        match message.0 {
+            Body::Rejoin { nonce, .. } => {
+                send(from, Body::Standing { nonce, standing: self.standing() }, effects);
+            }
+            Body::Standing { .. } if self.witnesses().contains(&from) => {
+                self.handle_message(now, from, message, effects);
+            }
+            _ => {}
+        }
     }
 
     /// Enters `term` as if we had already voted in it, as we may have.
@@ -144,6 +185,14 @@ impl Council {
         match &mut self.rejoin {
             Rejoin::Asking(inquiry) => {
                 inquiry.note(now, self.me, Standing { led: false, ..standing });
+                if members.voters == [self.me] && inquiry.asked_at.is_none() {
+                    let roster = around.chain.roster();
+                    let others = roster
+                        .by_link()
+                        .into_iter()
+                        .filter(|id| *id != self.me && roster.may_relay(*id));
+                    inquiry.witnesses = others.take(WITNESSES).collect();
+                }
                 // A member with no log can only wait for a leader.
                 let voters = standing.last.map_or(Vec::new(), |_| inquiry.latest_voters());
                 if let Some(floor) = inquiry.review(now, &voters, 4 * timeout) {
@@ -151,8 +200,8 @@ impl Council {
                 } else if inquiry.asked_at.is_none_or(|at| effects.is_due(now, at + BEAT)) {
                     inquiry.asked_at = Some(now);
                     let body = Body::Rejoin { nonce: inquiry.nonce, raise_to: inquiry.raise_to };
-                    let unseated = members.members().filter(|id| !around.seats.contains(id));
-                    for peer in around.seats.iter().copied().chain(unseated) {
+                    let known = around.seats.iter().chain(&inquiry.witnesses).copied();
+                    for peer in known.chain(members.members()).collect::<BTreeSet<_>>() {
                         send(peer, body.clone(), effects);
                     }
                 }

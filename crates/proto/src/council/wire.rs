@@ -54,6 +54,10 @@ pub(super) struct Standing {
     pub led: bool,
     /// The last entry that it knows to be committed, and the voters as of that one.
     pub voters: (Position, Vec<StationId>),
+    /// The last round in its log, committed or not.
+    pub logged: Round,
+    /// The last round in its books.
+    pub sealed: Round,
 }
 
 /// A change to the members. One at a time is enough for a safe change of majority.

@@ -60,8 +60,8 @@ impl Node {
             Some(council) if seated || council.members().any(|member| member == peer) => {
                 council.handle_message(self.now, peer, message, &mut self.effects);
             }
-            Some(_) => {}
-            None => self.outsider.answer(peer, &message, &mut self.effects),
+            Some(council) => council.handle_stranger(self.now, peer, message, &mut self.effects),
+            None => self.outsider.answer(peer, &message, self.chain.round(), &mut self.effects),
         }
         Ok(())
     }
@@ -82,6 +82,7 @@ impl Node {
                 self.links.want(self.now, peer, 2 * BEAT);
                 round_trips.extend(self.links.round_trip(peer));
             }
+            council.witnesses().iter().for_each(|id| self.links.want(self.now, *id, 2 * BEAT));
             round_trips.sort_unstable();
             let round_trip = round_trips
                 .get(round_trips.len() * 2 / 3)
@@ -101,6 +102,7 @@ impl Node {
                 self.now,
                 &Circumstances {
                     seats: &seats,
+                    chain: &self.chain,
                     reached,
                     durable,
                     round_trip: round_trip + self.genesis.settings.busy_time(),

@@ -1,5 +1,7 @@
-//! One station's protocol. This file holds its state and its interface; the others hold its jobs.
+//! One station's protocol. This file holds its state, and the pass that advances it. Each of the others
+//! holds one job.
 
+mod connections;
 mod counting;
 mod epochs;
 mod following;
@@ -9,6 +11,7 @@ mod lockstep;
 mod offering;
 mod orders;
 mod relaying;
+mod status;
 mod tree;
 
 use std::collections::BTreeSet;
@@ -17,20 +20,20 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use relaywood_optim::{Params, Sample};
-use serde::{Deserialize, Serialize};
 
 pub use self::counting::Sighting;
 use self::epochs::Epochs;
 use self::leading::Leadership;
 use self::lockstep::Barrier;
 use self::offering::{Cadence, Fence};
+pub use self::status::Status;
 use crate::census::Census;
 use crate::checkpoint::{self, Checkpoints};
-use crate::children::{Children, Guest};
+use crate::children::Children;
 use crate::council::{self, Council, Outsider};
 use crate::effects::Effects;
 use crate::genesis::first_params;
-use crate::guard::{Budgets, Conduct, Request};
+use crate::guard::{Budgets, Conduct};
 use crate::links::{BEAT, Links};
 use crate::outbox::{self, Outbox};
 use crate::relay::Relay;
@@ -39,8 +42,8 @@ use crate::sealer::FIRST_PERIOD;
 use crate::strain::Strain;
 use crate::uplink::Uplink;
 use crate::{
-    Chain, Event, File, FragmentId, Genesis, Incarnation, Keys, Link, Message, Micros, Output,
-    Plan, Rejection, Report, Round, Schedule, StationId, Ticket, Write,
+    Chain, Event, File, FragmentId, Genesis, Incarnation, Keys, Micros, Output, Plan, Round,
+    Schedule, StationId, Ticket, Write,
 };
 
 /// What a node starts from, besides its disk.
@@ -65,41 +68,6 @@ pub enum StartError {
     Outbox(postcard::Error),
 }
 
-/// A summary of a node's state.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Status {
-    /// The newest seal.
-    pub round: Round,
-    /// The parent.
-    pub parent: Option<StationId>,
-    /// The number of children.
-    pub children: u32,
-    /// Hops to the leader, or to the head of a branch that is cut off.
-    pub depth: u32,
-    /// Whether the path inward ends at the leader.
-    pub rooted: bool,
-    /// Whether this station leads the council.
-    pub leading: bool,
-    /// Whether it has a seat.
-    pub member: bool,
-    /// Whether it has a seat, and has earned its vote back since it started.
-    pub voting: bool,
-    /// Whether every fragment is current.
-    pub whole: bool,
-    /// Its own updates that have had no verdict yet.
-    pub waiting: u32,
-    /// Whether the last sweep left the model unchanged.
-    pub at_rest: bool,
-    /// Whether the operator's run has had its training time, so that the trainer should stop.
-    pub over: bool,
-    /// Whether the run has closed, and its model is final.
-    pub closed: bool,
-    /// The length of a round.
-    pub period: Micros,
-    /// The report of this station's branch. The leader's covers the whole cluster.
-    pub report: Report,
-}
-
 /// What goes on a station's disk once, before its very first start. A disk without it is taken to have
 /// been lost, and its station is more careful.
 pub fn founding_writes(genesis: &Genesis, me: StationId) -> Vec<Write> {
@@ -108,6 +76,16 @@ pub fn founding_writes(genesis: &Genesis, me: StationId) -> Vec<Write> {
         files.push((File::Council, council::founding_log(&genesis.council, Round(0))));
     }
     files.into_iter().map(|(file, records)| Write { file, replace: true, records }).collect()
+}
+
+/// Starts the fragments that have no checkpoint from `weights`, where those are the run's first ones.
+fn fill_from_first_weights(fragments: &mut [Option<Fragment>], genesis: &Genesis, weights: &[f32]) {
+    let firsts = first_params(&genesis.settings.layout, weights).zip(&genesis.initial);
+    for (slot, (params, digest)) in fragments.iter_mut().zip(firsts) {
+        if slot.is_none() {
+            *slot = Some(Fragment::new(Round(0), params)).filter(|first| first.digest == *digest);
+        }
+    }
 }
 
 /// One station.
@@ -177,13 +155,7 @@ impl Node {
         let saved: Vec<_> =
             fragments.iter().map(|fragment| Some(fragment.as_ref()?.round)).collect();
         if let Some(weights) = weights.filter(|weights| weights.len() == layout.parameters) {
-            let firsts = first_params(&layout, weights).zip(&genesis.initial);
-            for (slot, (params, digest)) in
-                fragments.iter_mut().zip(firsts).filter(|(s, _)| s.is_none())
-            {
-                *slot =
-                    Some(Fragment::new(Round(0), params)).filter(|first| first.digest == *digest);
-            }
+            fill_from_first_weights(&mut fragments, &genesis, weights);
         }
 
         let incarnation = Incarnation(rng.random());
@@ -241,121 +213,10 @@ impl Node {
         self.now = self.now.max(now);
     }
 
+    /// Notes an input, so that the next [`poll_output`](Self::poll_output) advances every part.
     fn stir(&mut self, now: Micros) {
         self.set_time(now);
         self.stirred = true;
-    }
-
-    /// A connection is ready, and its far end has proved who it is.
-    pub fn handle_connected(&mut self, now: Micros, link: Link) {
-        self.stir(now);
-        self.effects.backlogs.insert(link, 0);
-        self.announce_epoch(link);
-        match link {
-            Link::In(_) if !self.admit(link, Request::Edge) => {}
-            Link::In(peer) => {
-                let mut guest = Guest::default();
-                guest.heard_at = self.now;
-                self.children.guests.insert(peer, guest);
-                self.correct_roster(link);
-            }
-            Link::Out(peer) if self.links.handle_connected(peer) => {}
-            Link::Out(_) => self.effects.hang_up(link),
-        }
-    }
-
-    /// A connection has closed, or a dial has failed.
-    pub fn handle_disconnected(&mut self, now: Micros, link: Link) {
-        self.stir(now);
-        self.effects.backlogs.remove(&link);
-        match link {
-            Link::Out(peer) => self.links.handle_disconnected(self.now, peer),
-            Link::In(peer) => {
-                self.children.guests.remove(&peer);
-                if let Some(council) = &mut self.council {
-                    council.handle_disconnected(self.now, peer);
-                }
-            }
-        }
-    }
-
-    /// A message has arrived.
-    pub fn handle_message(&mut self, now: Micros, link: Link, message: Message) {
-        self.stir(now);
-        if !self.effects.is_open(link) || !self.admit(link, Request::from(&message)) {
-            return;
-        }
-        if let Link::In(peer) = link {
-            self.children.guests.entry(peer).and_modify(|guest| guest.heard_at = self.now);
-        }
-        if let Err(reason) = self.dispatch(link, message) {
-            self.handle_malformed(now, link, reason);
-        }
-    }
-
-    /// Bytes have arrived that are not a message.
-    pub fn handle_malformed(&mut self, now: Micros, link: Link, reason: Rejection) {
-        self.stir(now);
-        if self.admit(link, Request::Message) {
-            self.reject(link, reason);
-        }
-        if let Link::Out(peer) = link {
-            self.uplink.shunned.add_liar(self.now, peer);
-            // The edge's tallies can no longer be relied on.
-            if self.uplink.parent().is_some_and(|parent| parent.station == peer) {
-                self.change_parent(None, "the parent sent something wrong");
-            }
-        }
-    }
-
-    fn dispatch(&mut self, link: Link, message: Message) -> Result<(), Rejection> {
-        if !message.is_sane() {
-            return Err(Rejection::Malformed("a number out of range"));
-        }
-        match (link, message) {
-            (_, Message::Epoch(epoch)) => self.on_epoch(link, epoch),
-            (_, Message::Refounded(excerpt)) => self.on_refounded(link.peer(), *excerpt),
-            _ if !self.shares_epoch(link) => Ok(()),
-            (Link::In(peer), Message::Ping(ping)) => self.on_ping(peer, ping),
-            (Link::In(peer), Message::Attach { edge, round }) => self.on_attach(peer, edge, round),
-            (Link::In(peer), Message::Parcel(parcel)) => self.on_inward_parcel(peer, parcel),
-            (Link::In(peer), Message::Want { edge, fragment, have }) => {
-                self.on_want(peer, edge, fragment, have)
-            }
-            (Link::In(peer), Message::Delivered { edge, round }) => {
-                self.on_delivered(peer, edge, round);
-                Ok(())
-            }
-            (Link::Out(peer), Message::Pulse(pulse)) => self.on_pulse(peer, pulse),
-            (Link::Out(peer), Message::Parcel(parcel)) => self.on_outward_parcel(peer, parcel),
-            (
-                Link::Out(peer),
-                Message::Sealed { edge, .. }
-                | Message::Books { edge, .. }
-                | Message::Image { edge, .. },
-            ) if !self.is_parent(peer, edge) => Ok(()),
-            (Link::Out(_), Message::Sealed { seal, remainder, .. }) => {
-                self.on_sealed(seal, remainder)
-            }
-            (Link::Out(peer), Message::Books { seal, books, .. }) => {
-                self.on_books(peer, seal, *books)
-            }
-            (Link::Out(_), Message::Image { fragment, tensors, .. }) => {
-                self.on_image(fragment, &tensors)
-            }
-            (_, Message::Census(message)) => self.on_census(link, message),
-            (_, Message::Council(message)) => self.on_council(link.peer(), message),
-            _ => Err(Rejection::Forbidden("a message that does not go in that direction")),
-        }
-    }
-
-    /// A bulk message has left the process.
-    pub fn handle_sent(&mut self, now: Micros, link: Link) {
-        self.stir(now);
-        self.effects
-            .backlogs
-            .entry(link)
-            .and_modify(|backlog| *backlog = backlog.saturating_sub(1));
     }
 
     /// A write is durable.
@@ -442,27 +303,5 @@ impl Node {
 
     fn period(&self) -> Micros {
         self.schedule().map_or(FIRST_PERIOD, |schedule| schedule.period)
-    }
-
-    /// A summary of this node's state.
-    pub fn status(&self) -> Status {
-        let (path, rooted) = self.path();
-        Status {
-            round: self.chain.round(),
-            parent: self.uplink.parent().map(|parent| parent.station),
-            children: self.children.iter().count() as u32,
-            depth: path.len() as u32 - 1,
-            rooted,
-            leading: self.leadership.is_some(),
-            member: self.council.is_some(),
-            voting: self.council.as_ref().is_some_and(Council::is_voting),
-            whole: self.replica.is_whole(&self.chain),
-            waiting: self.outbox.len() as u32,
-            at_rest: self.chain.books().marks.iter().all(|mark| mark.at_rest),
-            over: self.is_over(),
-            closed: self.chain.books().mandate.closed,
-            period: self.period(),
-            report: self.report(),
-        }
     }
 }

@@ -1,0 +1,66 @@
+//! What a node says of itself to the process around it.
+
+use serde::{Deserialize, Serialize};
+
+use super::Node;
+use crate::council::Council;
+use crate::{Micros, Report, Round, StationId};
+
+/// A summary of a node's state.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Status {
+    /// The newest seal.
+    pub round: Round,
+    /// The parent.
+    pub parent: Option<StationId>,
+    /// The number of children.
+    pub children: u32,
+    /// Hops to the leader, or to the head of a branch that is cut off.
+    pub depth: u32,
+    /// Whether the path inward ends at the leader.
+    pub rooted: bool,
+    /// Whether this station leads the council.
+    pub leading: bool,
+    /// Whether it has a seat.
+    pub member: bool,
+    /// Whether it has a seat, and has earned its vote back since it started.
+    pub voting: bool,
+    /// Whether every fragment is current.
+    pub whole: bool,
+    /// Its own updates that have had no verdict yet.
+    pub waiting: u32,
+    /// Whether the last sweep left the model unchanged.
+    pub at_rest: bool,
+    /// Whether the operator's run has had its training time, so that the trainer should stop.
+    pub over: bool,
+    /// Whether the run has closed, and its model is final.
+    pub closed: bool,
+    /// The length of a round.
+    pub period: Micros,
+    /// The report of this station's branch. The leader's covers the whole cluster.
+    pub report: Report,
+}
+
+impl Node {
+    /// A summary of this node's state.
+    pub fn status(&self) -> Status {
+        let (path, rooted) = self.path();
+        Status {
+            round: self.chain.round(),
+            parent: self.uplink.parent().map(|parent| parent.station),
+            children: self.children.iter().count() as u32,
+            depth: path.len() as u32 - 1,
+            rooted,
+            leading: self.leadership.is_some(),
+            member: self.council.is_some(),
+            voting: self.council.as_ref().is_some_and(Council::is_voting),
+            whole: self.replica.is_whole(&self.chain),
+            waiting: self.outbox.len() as u32,
+            at_rest: self.chain.books().marks.iter().all(|mark| mark.at_rest),
+            over: self.is_over(),
+            closed: self.chain.books().mandate.closed,
+            period: self.period(),
+            report: self.report(),
+        }
+    }
+}

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use crate::census::Reader;
+use crate::census::Subscription;
 use crate::effects::Effects;
 use crate::layout::NOMINAL_BITS;
 use crate::links::BEAT;
@@ -45,7 +45,7 @@ pub(crate) struct Child {
     pub report: Report,
     /// In a synchronous run, the last round that its branch is done with.
     pub delivered: Round,
-    pub reader: Reader,
+    pub subscription: Subscription,
     /// The next seal to send.
     next: Round,
     /// A parcel that we did not hold is in the child's tally and not in ours, so up to its round
@@ -109,7 +109,7 @@ impl Child {
             edge,
             report: Report::default(),
             delivered: Round(0),
-            reader: Reader::default(),
+            subscription: Subscription::default(),
             next: round + 1,
             untallied_through: Round(0),
             behind: BTreeMap::new(),

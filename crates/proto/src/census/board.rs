@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::notes::{Note, Passed};
+use super::notes::{AgedNote, Note};
 use crate::{MS, Micros, StationId};
 
 /// Where a note came from. It is never sent back there.
@@ -19,7 +19,7 @@ pub(crate) enum Kind {
     Repair,
 }
 
-struct Pinned {
+struct Kept {
     station: StationId,
     made_at: Micros,
     source: Source,
@@ -34,14 +34,19 @@ pub(crate) struct Cursor(u64);
 /// queueing it.
 #[derive(Default)]
 pub(crate) struct Board {
-    notes: BTreeMap<Cursor, Pinned>,
+    notes: BTreeMap<Cursor, Kept>,
     places: BTreeMap<(StationId, Kind), Cursor>,
     end: Cursor,
 }
 
 impl Board {
     /// Keeps a note, unless a newer one has come by another path.
-    pub fn pin(&mut self, now: Micros, source: Source, Passed { station, age_ms, note }: Passed) {
+    pub fn keep(
+        &mut self,
+        now: Micros,
+        source: Source,
+        AgedNote { station, age_ms, note }: AgedNote,
+    ) {
         let kind = if matches!(note, Note::Vitals(_)) { Kind::Vitals } else { Kind::Repair };
         let made_at = now - Micros::from(age_ms) * MS;
         if self.get(station, kind).is_some_and(|(held_at, _)| held_at > made_at) {
@@ -50,14 +55,14 @@ impl Board {
         if let Some(old) = self.places.insert((station, kind), self.end) {
             self.notes.remove(&old);
         }
-        self.notes.insert(self.end, Pinned { station, made_at, source, note });
+        self.notes.insert(self.end, Kept { station, made_at, source, note });
         self.end.0 += 1;
     }
 
     /// A station's note, and when it was made.
     pub fn get(&self, station: StationId, kind: Kind) -> Option<(Micros, &Note)> {
-        let pinned = &self.notes[self.places.get(&(station, kind))?];
-        Some((pinned.made_at, &pinned.note))
+        let kept = &self.notes[self.places.get(&(station, kind))?];
+        Some((kept.made_at, &kept.note))
     }
 
     /// Up to `limit` notes from `cursor` on, other than those from `neighbour`.
@@ -67,12 +72,12 @@ impl Board {
         cursor: &mut Cursor,
         neighbour: Source,
         limit: usize,
-    ) -> Vec<Passed> {
+    ) -> Vec<AgedNote> {
         let mut news = self.notes.range(*cursor..).filter(|(_, note)| note.source != neighbour);
-        let pass = |(_, pinned): (_, &Pinned)| Passed {
-            station: pinned.station,
-            age_ms: super::millis(now - pinned.made_at),
-            note: pinned.note.clone(),
+        let pass = |(_, kept): (_, &Kept)| AgedNote {
+            station: kept.station,
+            age_ms: super::millis(now - kept.made_at),
+            note: kept.note.clone(),
         };
         let taken = news.by_ref().take(limit).map(pass).collect();
         *cursor = news.next().map_or(self.end, |(next, _)| *next);
@@ -89,23 +94,20 @@ mod tests {
     use super::*;
     use crate::Repair;
 
-    fn passed(station: u32, age_ms: u32, silence_ms: u32) -> Passed {
+    fn aged(station: u32, age_ms: u32, silence_ms: u32) -> AgedNote {
         let repair = Repair { from: StationId(0), to: None, reason: String::new(), silence_ms };
-        Passed { station: StationId(station), age_ms, note: Note::Repair(repair) }
+        AgedNote { station: StationId(station), age_ms, note: Note::Repair(repair) }
     }
 
     #[test]
     fn a_neighbour_gets_only_the_newest_of_what_it_did_not_send() {
         let (mut board, mut cursor, child) = (Board::default(), Cursor(0), StationId(7));
-        board.pin(0, Source::Parent, passed(1, 50, 1));
-        board.pin(0, Source::Parent, passed(2, 0, 2));
-        board.pin(0, Source::Child(child), passed(3, 0, 3));
-        board.pin(0, Source::Parent, passed(1, 10, 4));
-        board.pin(0, Source::Parent, passed(1, 90, 5));
+        board.keep(0, Source::Parent, aged(1, 50, 1));
+        board.keep(0, Source::Parent, aged(2, 0, 2));
+        board.keep(0, Source::Child(child), aged(3, 0, 3));
+        board.keep(0, Source::Parent, aged(1, 10, 4));
+        board.keep(0, Source::Parent, aged(1, 90, 5));
         let mut take = || board.take(5 * MS, &mut cursor, Source::Child(child), 1);
-        assert_eq!(
-            [take(), take(), take()],
-            [vec![passed(2, 5, 2)], vec![passed(1, 15, 4)], vec![]]
-        );
+        assert_eq!([take(), take(), take()], [vec![aged(2, 5, 2)], vec![aged(1, 15, 4)], vec![]]);
     }
 }

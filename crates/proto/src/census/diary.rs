@@ -40,6 +40,7 @@ impl Stopwatch {
     }
 }
 
+/// The figures for this station's own notes.
 #[derive(Default)]
 pub(crate) struct Diary {
     stopwatch: Stopwatch,

@@ -17,8 +17,8 @@ use self::board::{Board, Cursor, Kind};
 pub use self::curve::Curve;
 use self::diary::Diary;
 pub use self::diary::{Stopwatch, Timing};
+pub(crate) use self::notes::{AgedNote, Note};
 pub use self::notes::{Bulletin, CensusMessage, Condition, Percentiles, Repair, Vitals};
-pub(crate) use self::notes::{Note, Passed};
 use crate::ids::{micros, seconds};
 use crate::links::{BEAT, SLOW_BEAT};
 use crate::{Books, Event, MS, Micros, SECOND, StationId};
@@ -34,14 +34,15 @@ const SCARCE_MBIT: f32 = 1.0;
 const TRICKLE_SHARE: f32 = 0.002;
 const MIN_PERIOD: Micros = SECOND;
 /// How long notes keep coming after somebody last looked.
-const LEASE: Micros = 10 * SECOND;
+const WATCH_FOR: Micros = 10 * SECOND;
 const MAX_BULLETINS: usize = 180;
 
 pub(crate) fn millis(span: Micros) -> u32 {
     (span / MS).clamp(0, u32::MAX.into()) as u32
 }
 
-/// The time between one station's notes. Any member may lead, and anyone may look.
+/// The time between one station's notes. Everyone's notes must fit in their share of any member's link,
+/// since it may lead, and of any other link, since somebody there may look.
 pub(crate) fn period(Books { roster, council, .. }: &Books) -> Micros {
     // A calm leaf pings, and so gets a batch, only every fourth beat.
     let share = |id| if council.contains(&id) { USUAL_SHARE } else { BURST_SHARE / 8.0 };
@@ -57,7 +58,7 @@ pub(crate) fn batch(link_mbit: f32) -> usize {
 
 /// What one child has asked for, and has been sent.
 #[derive(Default)]
-pub(crate) struct Reader {
+pub(crate) struct Subscription {
     pub watching: bool,
     pub wants_curve: bool,
     cursor: Cursor,
@@ -69,9 +70,9 @@ pub(crate) struct Reader {
     bulletin: Option<u64>,
 }
 
-impl Reader {
-    /// How many notes may go to this child now, over a link of this speed. A trickle still gives
-    /// no note longer than `max_gap`, or the viewer would take healthy stations for silent ones.
+impl Subscription {
+    /// How many notes may go to this child now, over a link of this speed. Even a trickle sends a
+    /// note every `max_gap`, or the viewer would take healthy stations for silent ones.
     pub fn take_batch(&mut self, now: Micros, link_mbit: f32, max_gap: Micros) -> usize {
         if !self.watching || now < self.next_batch_at {
             return 0;
@@ -96,7 +97,9 @@ pub(crate) struct Census {
     pub next_note_at: Micros,
     /// When this station last took the lead.
     pub leading_since: Micros,
+    /// The parent has been sent every note before this.
     inward: Cursor,
+    /// Until when somebody at this station counts as looking.
     viewer_until: Micros,
     /// Whether the parent has been told that this branch is watching.
     subscribed: bool,
@@ -105,28 +108,29 @@ pub(crate) struct Census {
     pub bulletins: VecDeque<(Micros, Bulletin)>,
     bulletin_count: u64,
     pub curve: Curve,
-    has_past: bool,
+    /// Whether the curve reaches back before this station's start, as far as anyone's does.
+    has_earlier_curve: bool,
 }
 
 impl Census {
     pub fn note_event(&mut self, now: Micros, me: StationId, event: &Event) {
         if let Some(repair) = self.diary.note(now, event) {
-            self.pin_own(now, me, Note::Repair(repair));
+            self.keep_own(now, me, Note::Repair(repair));
         }
         match event {
             // A fresh note also tells the new parent whether this branch is watching.
             Event::Parent { .. } => self.next_note_at = now,
-            Event::Leading(true) => (self.leading_since, self.has_past) = (now, true),
+            Event::Leading(true) => (self.leading_since, self.has_earlier_curve) = (now, true),
             _ => {}
         }
     }
 
-    pub fn pin_own(&mut self, now: Micros, me: StationId, note: Note) {
-        self.pin(now, Source::Own, Passed { station: me, age_ms: 0, note });
+    pub fn keep_own(&mut self, now: Micros, me: StationId, note: Note) {
+        self.keep(now, Source::Own, AgedNote { station: me, age_ms: 0, note });
     }
 
-    pub fn pin(&mut self, now: Micros, source: Source, passed: Passed) {
-        self.board.pin(now, source, passed);
+    pub fn keep(&mut self, now: Micros, source: Source, aged: AgedNote) {
+        self.board.keep(now, source, aged);
     }
 
     /// A station's latest vitals, and when it measured them.
@@ -145,7 +149,7 @@ impl Census {
         Some((at, repair))
     }
 
-    pub fn post(&mut self, now: Micros, bulletin: Bulletin) {
+    pub fn add_bulletin(&mut self, now: Micros, bulletin: Bulletin) {
         if bulletin.steps_per_s > 0.0 && bulletin.loss != 0.0 {
             self.curve.push(bulletin.elapsed_ms as f32 / 1e3, bulletin.loss);
         }
@@ -156,13 +160,13 @@ impl Census {
         self.bulletin_count += 1;
     }
 
-    pub fn learn_past(&mut self, curve: &Curve) {
+    pub fn add_earlier_curve(&mut self, curve: &Curve) {
         self.curve.prepend(curve);
-        self.has_past = true;
+        self.has_earlier_curve = true;
     }
 
     pub fn watch(&mut self, now: Micros) {
-        self.viewer_until = now + LEASE;
+        self.viewer_until = now + WATCH_FOR;
     }
 
     /// Takes the parent's word on whether it has sent everything.
@@ -177,31 +181,39 @@ impl Census {
         self.complete &= watching;
         let notes = self.board.take(now, &mut self.inward, Source::Parent, batch);
         let is_news = changed || !notes.is_empty();
-        is_news.then_some(CensusMessage::Inward { watching, wants_curve: !self.has_past, notes })
+        is_news.then_some(CensusMessage::Inward {
+            watching,
+            wants_curve: !self.has_earlier_curve,
+            notes,
+        })
     }
 
-    /// What should go to a child with this pulse. The head of a tree knows all that there is to know.
+    /// What should go to a child with this pulse. The head of a tree has no parent to wait
+    /// for, so its own notes count as complete.
     pub fn outward(
         &self,
         now: Micros,
-        (child, reader): (StationId, &mut Reader),
+        (child, subscription): (StationId, &mut Subscription),
         is_head: bool,
         batch: usize,
     ) -> Option<CensusMessage> {
         let mut notes = Vec::new();
-        if reader.watching {
-            notes = self.board.take(now, &mut reader.cursor, Source::Child(child), batch);
+        if subscription.watching {
+            notes = self.board.take(now, &mut subscription.cursor, Source::Child(child), batch);
         }
-        let complete =
-            reader.watching && (is_head || self.complete) && self.board.is_at_end(reader.cursor);
-        let completed = complete && !reader.told_complete;
-        reader.told_complete = complete;
+        let complete = subscription.watching
+            && (is_head || self.complete)
+            && self.board.is_at_end(subscription.cursor);
+        let completed = complete && !subscription.told_complete;
+        subscription.told_complete = complete;
 
-        let is_new =
-            reader.bulletin.replace(self.bulletin_count).is_some_and(|n| n < self.bulletin_count);
+        let is_new = subscription
+            .bulletin
+            .replace(self.bulletin_count)
+            .is_some_and(|n| n < self.bulletin_count);
         let bulletin = self.bulletins.back().filter(|_| is_new).map(|(_, latest)| latest.clone());
-        let curve = self.has_past && reader.wants_curve && !reader.has_curve;
-        reader.has_curve |= curve;
+        let curve = self.has_earlier_curve && subscription.wants_curve && !subscription.has_curve;
+        subscription.has_curve |= curve;
         let curve = curve.then(|| self.curve.clone());
         let is_news = completed || !notes.is_empty() || bulletin.is_some() || curve.is_some();
         is_news.then_some(CensusMessage::Outward { complete, notes, bulletin, curve })

@@ -120,7 +120,7 @@ pub enum Note {
 
 /// A note on its way. It carries its age and not a time, because clocks do not agree.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Passed {
+pub struct AgedNote {
     pub station: StationId,
     pub age_ms: u32,
     pub note: Note,
@@ -136,14 +136,14 @@ pub enum CensusMessage {
         /// Whether it has yet to be given the loss curve from before its start.
         wants_curve: bool,
         /// The branch's news.
-        notes: Vec<Passed>,
+        notes: Vec<AgedNote>,
     },
     /// From a parent.
     Outward {
         /// Whether the child now has a note of every station that the head of the tree has.
         complete: bool,
         /// News from outside the branch, if it is watching.
-        notes: Vec<Passed>,
+        notes: Vec<AgedNote>,
         /// A new bulletin.
         bulletin: Option<Bulletin>,
         /// The loss curve, if it was asked for.
@@ -154,7 +154,7 @@ pub enum CensusMessage {
 impl CensusMessage {
     /// Whether it is fit to be kept, summed, and printed on a terminal.
     pub(crate) fn is_sane(&self) -> bool {
-        let sane = |passed: &Passed| match &passed.note {
+        let sane = |aged: &AgedNote| match &aged.note {
             Note::Vitals(vitals) => vitals.loss.is_finite(),
             Note::Repair(Repair { reason, .. }) => {
                 reason.len() <= MAX_REASON_LEN && !reason.contains(char::is_control)

@@ -1,8 +1,8 @@
 //! One station's protocol. This file holds its state, and the pass that advances it. Each of the others
 //! holds one job.
 
+mod census;
 mod connections;
-mod counting;
 mod epochs;
 mod following;
 mod guarding;
@@ -21,7 +21,7 @@ use bytes::Bytes;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use relaywood_optim::{Params, Sample};
 
-pub use self::counting::Sighting;
+pub use self::census::Sighting;
 use self::epochs::Epochs;
 use self::leading::Leadership;
 use self::lockstep::Barrier;

@@ -152,7 +152,7 @@ impl Sources {
         let node = self.shared.node.lock();
         let (now, sealed_at, chain) = (self.shared.now(), node.sealed_at(), node.chain().clone());
         let bulletin =
-            node.bulletins().next_back().filter(|(at, _)| now - at < node.silence()).cloned();
+            node.bulletins().next_back().filter(|(at, _)| now - at < node.silence_limit()).cloned();
         drop(node);
 
         let (me, version) = (&chain.roster().0[self.me.index()], env!("CARGO_PKG_VERSION"));

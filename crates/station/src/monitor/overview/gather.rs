@@ -14,7 +14,7 @@ impl Sources {
         self.shared.check_running()?;
         let mut node = self.shared.node.lock();
         let (now, complete) = (self.shared.now(), node.watch());
-        let (status, head, chain) = (node.status(), node.head(), node.chain().clone());
+        let (status, head, chain) = (node.status(), node.path_head(), node.chain().clone());
         let sightings: Vec<_> =
             chain.roster().iter().map(|(id, _)| (id, node.sighting(id))).collect();
         let recent = node.bulletins().map(|(at, bulletin)| summary(now - at, bulletin)).collect();

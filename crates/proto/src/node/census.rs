@@ -57,12 +57,12 @@ impl Node {
     }
 
     /// The station at the head of this one's path: the leader, if the path is rooted.
-    pub fn head(&self) -> StationId {
+    pub fn path_head(&self) -> StationId {
         self.path().0[0]
     }
 
     /// How old a note or a bulletin must be to mean that its sender is silent.
-    pub fn silence(&self) -> Micros {
+    pub fn silence_limit(&self) -> Micros {
         let hops = Micros::from(self.genesis.settings.min_diameter.max(10));
         3 * self.census.period + hops * BEAT
     }
@@ -70,7 +70,7 @@ impl Node {
     fn condition_of(&self, station: StationId) -> Condition {
         match self.census.vitals(station) {
             _ if self.chain.books().quarantined.contains(&station) => Condition::Quarantined,
-            Some((at, vitals)) if self.now - at < self.silence() => vitals.condition,
+            Some((at, vitals)) if self.now - at < self.silence_limit() => vitals.condition,
             _ => Condition::Silent,
         }
     }
@@ -88,7 +88,7 @@ impl Node {
         let period = census::period(self.chain.books());
         (self.census.period, self.census.next_note_at) = (period, self.now + period);
         let vitals = self.measure_vitals();
-        self.census.pin_own(self.now, self.me, Note::Vitals(vitals));
+        self.census.keep_own(self.now, self.me, Note::Vitals(vitals));
 
         // A new leader has yet to hear from the other branches.
         if self.leadership.is_some() && self.now - self.census.leading_since > 2 * period {
@@ -96,7 +96,7 @@ impl Node {
                 (self.condition_of(id), self.census.vitals(id).map(|(_, vitals)| vitals))
             });
             let elapsed_ms = self.chain.head().map_or(0, |seal| seal.elapsed_ms);
-            self.census.post(self.now, Bulletin::of(elapsed_ms, stations));
+            self.census.add_bulletin(self.now, Bulletin::of(elapsed_ms, stations));
         }
     }
 
@@ -146,7 +146,7 @@ impl Node {
     }
 
     pub(super) fn send_census_inward(&mut self, parent: StationId) {
-        let watched = self.children.present(self.now).any(|(_, child)| child.reader.watching);
+        let watched = self.children.present(self.now).any(|(_, child)| child.subscription.watching);
         if let Some(message) =
             self.census.inward(self.now, watched, census::batch(self.link_mbit_to(parent)))
         {
@@ -156,13 +156,13 @@ impl Node {
 
     pub(super) fn send_census_outward(&mut self, peer: StationId) {
         let max_gap = self.census.period * 3 / 4 / self.chain.roster().0.len() as Micros;
-        let watching = self.children.get_mut(peer).is_some_and(|child| child.reader.watching);
+        let watching = self.children.get_mut(peer).is_some_and(|child| child.subscription.watching);
         let is_head = watching && self.path().0.len() == 1;
         let link_mbit = self.link_mbit_to(peer);
         let Some(child) = self.children.get_mut(peer) else { return };
-        let batch = child.reader.take_batch(self.now, link_mbit, max_gap);
+        let batch = child.subscription.take_batch(self.now, link_mbit, max_gap);
         if let Some(message) =
-            self.census.outward(self.now, (peer, &mut child.reader), is_head, batch)
+            self.census.outward(self.now, (peer, &mut child.subscription), is_head, batch)
         {
             self.effects.send(Link::In(peer), Message::Census(message));
         }
@@ -180,7 +180,8 @@ impl Node {
                     return Err(Rejection::Forbidden("a leaf that reports for others"));
                 }
                 let Some(child) = self.children.get_mut(peer) else { return Ok(()) };
-                (child.reader.watching, child.reader.wants_curve) = (watching, wants_curve);
+                (child.subscription.watching, child.subscription.wants_curve) =
+                    (watching, wants_curve);
                 (Source::Child(peer), notes)
             }
             (Link::Out(peer), CensusMessage::Outward { complete, notes, bulletin, curve }) => {
@@ -188,15 +189,17 @@ impl Node {
                     return Ok(());
                 }
                 self.census.hear_complete(complete);
-                curve.inspect(|curve| self.census.learn_past(curve));
-                bulletin.into_iter().for_each(|bulletin| self.census.post(self.now, bulletin));
+                curve.inspect(|curve| self.census.add_earlier_curve(curve));
+                bulletin
+                    .into_iter()
+                    .for_each(|bulletin| self.census.add_bulletin(self.now, bulletin));
                 (Source::Parent, notes)
             }
             _ => return Err(Rejection::Forbidden("a message that does not go in that direction")),
         };
         let known = self.chain.roster().0.len();
-        for passed in notes.into_iter().filter(|passed| passed.station.index() < known) {
-            self.census.pin(self.now, source, passed);
+        for aged in notes.into_iter().filter(|aged| aged.station.index() < known) {
+            self.census.keep(self.now, source, aged);
         }
         Ok(())
     }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Amendment, Digest, Entry, Excerpt, Genesis, Keys, Layout, Ledger, Mandate, Plan, Rejection,
-    Roster, Round, Seal, Settings, Sponsors, StationId, Terms, UpdateId,
+    Roster, Round, Seal, Settings, Sponsors, StationId, Terms, UpdateId, Voucher, Vouchers,
 };
 
 /// The spans in a partly trusted station's account: so many at first, and then one every ten minutes.
@@ -35,6 +35,8 @@ pub struct Books {
     pub roster: Arc<Roster>,
     /// The stations that may sign the next seal.
     pub council: Vec<StationId>,
+    /// The stations that have ever been among those, each with the proof of it.
+    pub vouchers: Vouchers,
     /// Stations that the plan keeps as leaves for now.
     pub benched: BTreeSet<StationId>,
     /// Stations whose parcels are dropped for now.
@@ -78,6 +80,7 @@ impl Chain {
             sponsors: Sponsors::planned(sponsored),
             roster: Arc::new(genesis.roster.clone()),
             council: genesis.council.clone(),
+            vouchers: genesis.council.iter().map(|id| (*id, Voucher::default())).collect(),
             benched,
             quarantined: BTreeSet::new(),
             terms: Vec::new(),
@@ -250,6 +253,7 @@ impl Chain {
                     books.council.clone_from(seats);
                     books.amend_roster();
                 }
+                Amendment::Vouch(station, voucher) => _ = books.vouchers.insert(*station, *voucher),
                 Amendment::Order(order) => books.obey(order),
                 Amendment::Close => books.mandate.closed = true,
                 Amendment::Bench(station) => drop(books.benched.insert(*station)),

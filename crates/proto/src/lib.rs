@@ -49,6 +49,7 @@ mod update;
 mod uplink;
 mod vector;
 mod view;
+mod vouchers;
 
 pub use census::{
     Bulletin, CensusMessage, Condition, Curve, Percentiles, Repair, Stopwatch, Timing, Vitals,
@@ -76,6 +77,7 @@ pub use seal::{Amendment, Seal};
 pub use update::{Entry, Terms, Update, Verdict};
 pub use vector::{Packed, Vector};
 pub use view::View;
+pub use vouchers::{Voucher, Vouchers};
 
 // Digests and images are taken of numbers as they lie in memory.
 #[cfg(target_endian = "big")]

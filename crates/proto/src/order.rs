@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::vouchers::{Voucher, has_sat};
 use crate::{
     Books, Digest, Keys, PublicKey, Rejection, Roster, Seal, Signature, Station, StationId, Trust,
 };
@@ -231,6 +232,8 @@ impl Excerpt {
     pub fn refound(&self, founder: StationId, operator: &dyn Keys) -> Result<Excerpt, OrderError> {
         let mut books = self.books.clone();
         books.obey(&Order::sign(Change::Refound(founder), &books, operator)?);
+        let voucher = Voucher::sign(&books.roster.0[founder.index()].key, None, operator);
+        books.vouchers.entry(founder).or_insert(voucher);
         let mut seal = Seal { books: Digest::of(&books), ..Seal::clone(&self.seal) };
         seal.signature = operator.sign(&seal.digest());
         Ok(Excerpt { seal: Arc::new(seal), books })
@@ -258,8 +261,10 @@ impl Excerpt {
         };
         // A leader that is leaving is trusted only by the roster before the order.
         let still_seated = theirs.leaving.contains_key(signer) && signed_on(&known.roster);
-        if !(signed_on(&roster) || still_seated || ours.is_signed(&digest, signature, keys)) {
-            return Err(Rejection::Mismatch("a trusted station's signature"));
+        let by_member = (signed_on(&roster) || still_seated)
+            && has_sat(*signer, (&self.books.vouchers, &roster), known, keys);
+        if !by_member && !ours.is_signed(&digest, signature, keys) {
+            return Err(Rejection::Mismatch("the signature of a member of the council"));
         }
         if Digest::of(&self.books) != self.seal.books {
             return Err(Rejection::Mismatch("the seal's digest of the books"));

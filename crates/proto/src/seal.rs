@@ -3,7 +3,7 @@
 use relaywood_optim::Step;
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, Order, PackedManifest, Round, Signature, StationId, Terms};
+use crate::{Digest, Order, PackedManifest, Round, Signature, StationId, Terms, Voucher};
 
 /// A change to how the run is organised. It is made by a seal, so every station makes it at the
 /// same round.
@@ -13,6 +13,8 @@ pub enum Amendment {
     Terms(Terms),
     /// The stations that hold a seat on the council, and so may sign seals.
     Council(Vec<StationId>),
+    /// The proof for a station that is being seated for the first time.
+    Vouch(StationId, Voucher),
     /// A relay that its children have left is planned as a leaf from now on.
     Bench(StationId),
     /// A benched station may be planned as a relay again.

@@ -8,6 +8,7 @@ use crate::guard::Quarantines;
 use crate::links::BEAT;
 use crate::sealer::{Desk, MAX_WINDOW, Proposal, Sealer};
 use crate::steward::Steward;
+use crate::vouchers;
 use crate::{Amendment, CouncilMessage, Event, Order, Rejection, Report, Round, SECOND, StationId};
 
 /// One term as the root of the tree.
@@ -280,11 +281,16 @@ impl Node {
             && tip.books().mandate == self.chain.books().mandate
         {
             let is_fit = |id| is_alive(id) && !tip.books().benched.contains(&id);
-            amendments.extend(council.review_seats(
-                self.now,
-                (tip, &self.genesis.settings),
-                &is_fit,
-            ));
+            let change = council.review_seats(self.now, (tip, &self.genesis.settings), &is_fit);
+            if let Some(Amendment::Council(seats)) = &change {
+                amendments.extend(vouchers::for_newcomers(
+                    seats,
+                    tip.books(),
+                    self.me,
+                    &*self.keys,
+                ));
+            }
+            amendments.extend(change);
         }
         amendments
     }

@@ -41,6 +41,11 @@ fn remove(i: u8) -> Change {
     Change::Amend(StationId(i.into()), Station { trust: Trust::Removed, ..station(i) })
 }
 
+fn vouch(books: &mut Books, seated: u8, by: u8) {
+    let voucher = Voucher::sign(&station(seated).key, Some(StationId(by.into())), &Key(by));
+    books.vouchers.insert(StationId(seated.into()), voucher);
+}
+
 fn excerpt(books: Books, signer: u8) -> Excerpt {
     let mut seal = Seal {
         round: Round(9),
@@ -96,7 +101,9 @@ fn a_removed_key_cannot_return_and_the_last_relay_cannot_go() {
 
 #[test]
 fn a_station_that_missed_orders_believes_a_new_signer_but_not_an_invented_one() {
-    let later = after(after(founded(), Change::Add(vec![station(4)])), remove(3));
+    let mut later = after(after(founded(), Change::Add(vec![station(4)])), remove(3));
+    vouch(&mut later, 3, 0);
+    vouch(&mut later, 4, 0);
     assert_eq!(excerpt(later.clone(), 4).check(&founded(), &Key(0)), Ok(()));
     assert!(excerpt(later.clone(), 3).check(&founded(), &Key(0)).is_err());
     assert!(excerpt(founded(), 1).check(&later, &Key(0)).is_err());
@@ -108,6 +115,22 @@ fn a_station_that_missed_orders_believes_a_new_signer_but_not_an_invented_one() 
 }
 
 #[test]
+fn books_are_believed_only_from_a_signer_whose_vouchers_lead_back_to_a_member() {
+    let mut books = after(founded(), Change::Add(vec![station(4)]));
+    books.council = vec![StationId(4)];
+    let is_believed = |books: &Books| excerpt(books.clone(), 4).check(&founded(), &Key(0)).is_ok();
+    assert!(!is_believed(&books));
+    vouch(&mut books, 4, 3);
+    vouch(&mut books, 3, 4);
+    assert!(!is_believed(&books), "two strangers vouch for each other");
+    let forged = Voucher::sign(&station(3).key, Some(StationId(1)), &Key(4));
+    books.vouchers.insert(StationId(3), forged);
+    assert!(!is_believed(&books));
+    vouch(&mut books, 3, 1);
+    assert!(is_believed(&books));
+}
+
+#[test]
 fn only_the_operator_can_start_an_epoch() {
     let survivor = excerpt(founded(), 0);
     let refounded = survivor.refound(StationId(3), &OPERATOR).unwrap();
@@ -116,5 +139,6 @@ fn only_the_operator_can_start_an_epoch() {
         (1, &[StationId(3)][..])
     );
     assert_eq!(refounded.check(&founded(), &Key(0)), Ok(()));
+    assert_eq!(excerpt(refounded.books, 3).check(&founded(), &Key(0)), Ok(()));
     assert!(survivor.refound(StationId(3), &Key(3)).unwrap().check(&founded(), &Key(0)).is_err());
 }

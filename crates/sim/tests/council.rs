@@ -189,3 +189,19 @@ fn no_round_is_sealed_again_while_a_witness_has_it_in_its_books() {
     world.run_until(CALM_AT).unwrap();
     assert_eq!(world.record().round(), round);
 }
+
+/// 0 sleeps through its own fall, for long enough to dial afresh when it wakes. By then 2 has gone, and 1
+/// has forgotten the new term. Together 0 and 1 would be a majority.
+#[test]
+fn a_deposed_leader_that_reaches_a_forgetful_member_commits_nothing_with_it() {
+    let power_cut = |loss| Harm::Crash { loss, silent: true };
+    for wakes_ms in (9_000..10_000).step_by(100) {
+        let faults = vec![
+            fault(4_900, wakes_ms, &[0], Harm::Partition { inward: true, outward: false }),
+            fault(5_000, wakes_ms, &[0], Harm::Pause),
+            fault(7_500, 20_000, &[2], power_cut(Loss::Unsynced)),
+            fault(7_500, wakes_ms, &[1], power_cut(Loss::Recent(3 * SECOND))),
+        ];
+        assert_eq!(council_of(3, faults).run().unwrap().disks_lost, 1);
+    }
+}

@@ -1,10 +1,10 @@
 //! Rules whose loss costs time rather than truth, and so needs a closer look than a seed gives it.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use relaywood_proto::{Event, File, MS, Micros, SECOND, StationId, Trust};
+use relaywood_proto::{Event, File, MS, Micros, Relaying, SECOND, StationId, Trust};
 use relaywood_sim::{Attack, Fault, Happening, Harm, Loss, Scenario, Target, World};
 
 /// The share of honest offers that miss their rounds, from ten seconds into a run until thirty.
@@ -109,4 +109,48 @@ fn no_file_grows_with_the_length_of_the_run() {
     for (file, laps) in largest.take() {
         assert!(laps[3] <= laps[0] + laps[0] / 4, "{file:?} grows: {laps:?}");
     }
+}
+
+/// When `member` first applies a seal that names an update which it also holds for a later round.
+fn first_holds_a_sealed_update(scenario: Scenario, member: StationId) -> Option<Micros> {
+    let (mut world, mut held) = (World::new(scenario), BTreeMap::new());
+    let moment = Rc::new(Cell::new(None));
+    let sink = moment.clone();
+    world.watch(move |now, station, what| match what {
+        Happening::Event(Event::Heard { round, manifest, .. }) if station == member => {
+            held.extend(manifest.iter().map(|entry| (entry.id, *round)));
+        }
+        Happening::Event(Event::Applied { seal, manifest, .. }) if station == member => {
+            // The very next round may be in the old leader's log already.
+            let next = seal.round + 1;
+            let is_held = manifest.iter().any(|entry| held.get(&entry.id) > Some(&next));
+            sink.set(sink.get().or(is_held.then_some(now)));
+        }
+        _ => {}
+    });
+    world.run_until(5 * SECOND).unwrap();
+    moment.get()
+}
+
+/// A liar gives a member a copy of an update for a later round. The update is sealed, the leader dies,
+/// and that member takes over with the copy in hand, past every check that a relay makes.
+#[test]
+fn a_new_leader_leaves_out_a_copy_that_it_took_before_the_update_was_sealed() {
+    let ambushed = |seed| {
+        let mut scenario = Scenario { seed, calm_at: 6 * SECOND, ..Scenario::quiet(10, 1) };
+        scenario.settings.round_ms = Some(100);
+        // A copy that has not gone inward yet would be kept back.
+        scenario.settings.relaying = Relaying::Prompt;
+        // Nearer the centre, the liar's own connections to the members would replace its second edge.
+        (scenario.settings.min_diameter, scenario.settings.council_size) = (12, Some(3));
+        let liar = &mut scenario.machines[9];
+        (liar.trust, liar.step) = (Trust::Partial, 50 * MS);
+        scenario.liar = Some((StationId(9), Attack::Ambush));
+        let at = first_holds_a_sealed_update(scenario.clone(), StationId(1))?;
+        let harm = Harm::Crash { loss: Loss::Unsynced, silent: false };
+        scenario.faults = vec![Fault { at: at + 1, span: SECOND, target: Target::Leader, harm }];
+        Some(scenario)
+    };
+    let runs = (0..1000).filter_map(ambushed).take(3).map(|one| World::new(one).run().unwrap());
+    assert_eq!(runs.count(), 3, "the liar seldom got a copy to the next leader");
 }

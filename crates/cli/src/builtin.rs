@@ -5,8 +5,8 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use relaywood_station::Trainer;
 use relaywood_station::deploy::{Architecture, Tensor};
+use relaywood_station::{Error, Trainer};
 use relaywood_task::{Dataset, Mlp};
 
 #[derive(clap::Args)]
@@ -29,6 +29,8 @@ pub struct Builtin {
     places: Vec<usize>,
     step_time: Duration,
     next_step: Instant,
+    /// Steps whose gradients were not finite.
+    left_out: u64,
     /// The weights and the gradient in the run's order.
     weights: Vec<f32>,
     gradient: Vec<f32>,
@@ -55,6 +57,7 @@ impl Builtin {
             step_time: Duration::try_from_secs_f32(step_time)
                 .context("--steps-per-s must be above zero")?,
             next_step: Instant::now(),
+            left_out: 0,
             weights: vec![0.0; mlp.parameters()],
             gradient: vec![0.0; mlp.parameters()],
             data,
@@ -74,7 +77,16 @@ impl Builtin {
             let weights: Vec<_> = self.places.iter().map(|place| self.weights[*place]).collect();
             let loss = self.minibatches.gradient(&weights, &self.data, &mut gradient);
             self.places.iter().zip(&gradient).for_each(|(place, g)| self.gradient[*place] = *g);
-            trainer.submit(&self.gradient, loss)?;
+            match trainer.submit(&self.gradient, loss) {
+                // One bad minibatch must not end the process, which may be a relay or the leader.
+                Err(error @ Error::NotFinite) => {
+                    self.left_out += 1;
+                    if self.left_out.is_power_of_two() {
+                        tracing::warn!(so_far = self.left_out, "{error}");
+                    }
+                }
+                submitted => submitted?,
+            }
         }
         Ok(())
     }

@@ -156,6 +156,10 @@ impl Drop for Site {
 /// Writes points whose class is the quadrant of their first two features.
 fn write_quadrants(features: usize, path: &Path) {
     let x: Vec<f32> = (0..400 * features).map(|i| (i as f32 * 12.9898).powi(2).sin()).collect();
+    write_data(x, features, path);
+}
+
+fn write_data(x: Vec<f32>, features: usize, path: &Path) {
     let class = |row: &[f32]| i64::from(row[0] > 0.0) * 2 + i64::from(row[1] > 0.0);
     let y: Vec<u8> = x.chunks(features).map(class).flat_map(i64::to_le_bytes).collect();
     let x: Vec<u8> = x.into_iter().flat_map(f32::to_le_bytes).collect();
@@ -276,4 +280,14 @@ fn status_never_takes_another_station_for_one_that_was_killed() {
         }
     }
     site.fails("status ash", "is not running");
+}
+
+#[test]
+fn a_gradient_that_overflows_is_left_out_and_its_station_carries_on() {
+    let mut site = Site::found(&["ash"], &[], "1h");
+    write_data(vec![f32::MAX; 400 * 4], 4, &site.path("data"));
+    site.start("ash");
+    site.wait_for("a warning", || site.log("ash").contains("this step was left out"));
+    site.wait_for("its report of progress", || site.log("ash").contains("0 steps"));
+    site.stop("ash");
 }

@@ -154,6 +154,16 @@ impl Chain {
         self.head.as_ref().map_or(Round(0), |seal| seal.round)
     }
 
+    /// Training time as of the newest seal.
+    pub fn elapsed_ms(&self) -> u64 {
+        self.head.as_ref().map_or(0, |seal| seal.elapsed_ms)
+    }
+
+    /// The same in seconds.
+    pub fn elapsed_s(&self) -> f32 {
+        self.elapsed_ms() as f32 / 1e3
+    }
+
     /// The last round that is open to offers.
     pub fn horizon(&self) -> Round {
         self.head.as_ref().map_or(Round(0), |seal| seal.horizon)
@@ -187,12 +197,11 @@ impl Chain {
     /// many. Beyond that it can still offer its oldest updates, which close gaps.
     pub(crate) fn has_room_for(&self, id: UpdateId, earlier: &[Entry]) -> bool {
         let Some(account) = self.books.ledger.account(id.origin) else { return true };
-        let elapsed_ms = self.head.as_ref().map_or(0, |seal| seal.elapsed_ms);
         let follows = |sequence| {
             let before = UpdateId { sequence, ..id };
             self.books.ledger.contains(before) || earlier.iter().any(|entry| entry.id == before)
         };
-        (account.spans.len() as u64) < LEAF_SPANS + elapsed_ms / MS_PER_LEAF_SPAN
+        (account.spans.len() as u64) < LEAF_SPANS + self.elapsed_ms() / MS_PER_LEAF_SPAN
             || self.roster().is_trusted(id.origin)
             || id.sequence.checked_sub(1).is_some_and(follows)
     }

@@ -174,7 +174,7 @@ impl Station {
 
     fn progress(&self, node: &Node) -> f32 {
         let planned_s = node.chain().planned_s(&self.genesis.settings).max(1e-3);
-        node.chain().head().map_or(0.0, |seal| seal.elapsed_ms as f32 / 1e3 / planned_s).min(1.0)
+        (node.chain().elapsed_s() / planned_s).min(1.0)
     }
 
     fn write_final(&self, weights: &mut Flat<Sink>) -> station::Result<bool> {

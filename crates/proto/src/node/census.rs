@@ -95,8 +95,7 @@ impl Node {
             let stations = self.chain.roster().iter().map(|(id, _)| {
                 (self.condition_of(id), self.census.vitals(id).map(|(_, vitals)| vitals))
             });
-            let elapsed_ms = self.chain.head().map_or(0, |seal| seal.elapsed_ms);
-            self.census.add_bulletin(self.now, Bulletin::of(elapsed_ms, stations));
+            self.census.add_bulletin(self.now, Bulletin::of(self.chain.elapsed_ms(), stations));
         }
     }
 

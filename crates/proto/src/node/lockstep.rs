@@ -45,9 +45,8 @@ impl Node {
 
     pub(super) fn is_in_lockstep(&self) -> bool {
         let settings = &self.genesis.settings;
-        let elapsed_s = self.chain.head().map_or(0.0, |seal| seal.elapsed_ms as f32 / 1e3);
         settings.lockstep.is_some()
-            && !self.chain.is_overtime(elapsed_s, settings)
+            && !self.chain.is_overtime(self.chain.elapsed_s(), settings)
             && !self.sealer().is_some_and(|sealer| sealer.is_overtime(self.now, settings))
     }
 

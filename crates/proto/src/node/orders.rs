@@ -17,9 +17,8 @@ impl Node {
 
     /// Whether the operator's run has had its training time. Stations then cut no more updates.
     pub fn is_over(&self) -> bool {
-        let elapsed_s = self.chain.head().map_or(0.0, |seal| seal.elapsed_ms as f32 / 1e3);
         self.chain.books().mandate.operator.is_some()
-            && self.chain.is_overtime(elapsed_s, &self.genesis.settings)
+            && self.chain.is_overtime(self.chain.elapsed_s(), &self.genesis.settings)
     }
 
     /// What the operator's part of the next seal holds. It comes after the other amendments, which

@@ -36,7 +36,7 @@ impl Sources {
             leader: status.rooted.then_some(head),
             round: status.round,
             round_ms: 1e3 * seconds(status.period),
-            elapsed_s: chain.head().map_or(0.0, |seal| seal.elapsed_ms as f64 / 1e3),
+            elapsed_s: chain.elapsed_ms() as f64 / 1e3,
             planned_s: self.genesis.settings.planned_s,
             staleness_bound: terms.map(|terms| terms.staleness_bound),
             refuse_after: terms.map(|terms| terms.refuse_after),

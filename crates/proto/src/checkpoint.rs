@@ -17,7 +17,7 @@ use crate::{
 };
 
 const INTERVAL: Micros = 10 * SECOND;
-/// So that a large model is never copied whole.
+/// The most files being written at once, so that a large model is never copied whole.
 const MAX_IN_FLIGHT: usize = 3;
 
 pub(crate) struct Checkpoints {

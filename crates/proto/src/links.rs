@@ -113,12 +113,12 @@ impl Links {
         self.peers.get(&id).is_some_and(|peer| peer.ping_is_due(now))
     }
 
-    /// Dials, pings and hangs up. `tie` is the parent, with what its ping carries.
+    /// Dials, pings and hangs up. `as_child` is the parent, with the edge and the report for its ping.
     pub fn advance(
         &mut self,
         now: Micros,
         effects: &mut Effects,
-        mut tie: Option<(StationId, (EdgeId, Box<Report>))>,
+        mut as_child: Option<(StationId, (EdgeId, Box<Report>))>,
     ) {
         self.peers.retain(|id, peer| {
             let wanted = now - peer.wanted_at < LINGER;
@@ -141,8 +141,9 @@ impl Links {
                 State::Open if peer.ping_is_due(now) && (wanted || peer.pinged_at.is_none()) => {
                     peer.pinged_at = Some(now);
                     peer.unanswered.push_back(now);
-                    let tie = tie.take_if(|(parent, _)| *parent == id).map(|(_, tie)| tie);
-                    effects.send(Link::Out(id), Message::Ping(Ping { sent_at: now, tie }));
+                    let as_child =
+                        as_child.take_if(|(parent, _)| *parent == id).map(|(_, news)| news);
+                    effects.send(Link::Out(id), Message::Ping(Ping { sent_at: now, as_child }));
                 }
                 _ => {}
             }

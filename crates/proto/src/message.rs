@@ -141,7 +141,7 @@ pub struct Ping {
     /// The sender's clock.
     pub sent_at: Micros,
     /// From a child: its edge and its report. A ping without them ends any edge.
-    pub tie: Option<(EdgeId, Box<Report>)>,
+    pub as_child: Option<(EdgeId, Box<Report>)>,
 }
 
 /// What a branch tells the leader. Reports are merged on the way, so their size hardly grows.
@@ -253,7 +253,8 @@ impl Message {
         let time = |at: Micros| at.unsigned_abs() < MAX_NUMBER;
         match self {
             Message::Ping(ping) => {
-                time(ping.sent_at) && ping.tie.as_ref().is_none_or(|(_, report)| report.is_sane())
+                time(ping.sent_at)
+                    && ping.as_child.as_ref().is_none_or(|(_, report)| report.is_sane())
             }
             Message::Pulse(pulse) => {
                 pulse.echo.is_none_or(time)

@@ -105,7 +105,7 @@ impl Bench {
     }
 
     fn ping(&mut self) {
-        self.say(Message::Ping(Ping { sent_at: self.now, tie: Some((EDGE, Box::default())) }));
+        self.say(Message::Ping(Ping { sent_at: self.now, as_child: Some((EDGE, Box::default())) }));
     }
 
     fn wait(&mut self, rounds: u32) {

@@ -89,7 +89,7 @@ impl World {
         let now = self.now();
         let edge = match message {
             Message::Parcel(Parcel { edge, .. }) => *edge,
-            Message::Ping(ping) => match ping.tie {
+            Message::Ping(ping) => match ping.as_child {
                 Some((edge, _)) => edge,
                 None => return,
             },

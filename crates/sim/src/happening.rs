@@ -126,7 +126,7 @@ fn write_event(f: &mut fmt::Formatter, event: &Event) -> fmt::Result {
 
 fn write_message(f: &mut fmt::Formatter, message: &Message) -> fmt::Result {
     match message {
-        Message::Ping(ping) => write!(f, "Ping {:?}", ping.tie.as_ref().map(|(edge, _)| edge)),
+        Message::Ping(ping) => write!(f, "Ping {:?}", ping.as_child.as_ref().map(|(edge, _)| edge)),
         Message::Parcel(parcel) => {
             write!(f, "Parcel {:?} {} {}", parcel.edge, parcel.round, list(&parcel.manifest))
         }

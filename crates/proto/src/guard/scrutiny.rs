@@ -14,11 +14,13 @@ const HEAVY_NORMS: f32 = 1.5;
 /// The weight of one offer in the running means of spending, and of vectors.
 const SPENDING_BLEND: f32 = 0.1;
 const VECTOR_BLEND: f32 = 0.02;
-/// Offers that only start the means, and offers from one judgement to the next.
+/// The first offers only start the running means.
 const WARM_UP: u32 = 4;
+/// The offers from one judgement to the next.
 const HEARING: u32 = 24;
-/// In standard errors: the evidence that each judgement forgives, and the total that convicts.
+/// The evidence that each judgement overlooks, in standard errors, so that noise does not add up.
 const FORGIVEN: f32 = 1.5;
+/// The total of the remaining evidence that convicts.
 const PROOF: f32 = 6.0;
 /// A large model is judged on a sample, so that a suspect takes at most half a megabyte.
 const MAX_VALUES: usize = 8192;

@@ -41,7 +41,7 @@ impl Node {
         self.chain.books().mandate.epoch()
     }
 
-    /// The operator has come in person, with the start of a new epoch.
+    /// The operator has connected to this station, and given it the start of a new epoch.
     pub fn handle_refounding(&mut self, now: Micros, start: Excerpt) -> Result<(), Rejection> {
         self.stir(now);
         let founding = start.books.council == [self.me];

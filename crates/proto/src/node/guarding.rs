@@ -31,7 +31,7 @@ impl Node {
         self.chain.is_quarantined(child) || self.conduct.accuses(self.now, child)
     }
 
-    /// Checks the names in a neighbour's parcel.
+    /// Checks that a neighbour may offer the updates that its parcel names.
     pub(super) fn check_names(&self, peer: StationId, parcel: &Parcel) -> Result<(), Rejection> {
         let ids = || parcel.manifest.iter().map(|entry| entry.id);
         let is_alone = parcel.manifest.len() <= MAX_OFFERED && ids().all(|id| id.origin == peer);
@@ -86,8 +86,8 @@ impl Node {
         });
     }
 
-    /// Holds a child's sum, if its origins can pay for it.
-    pub(super) fn hold_at_a_price(
+    /// Holds a child's sum, if its origins' budgets cover its norm.
+    pub(super) fn hold_within_budget(
         &mut self,
         child: StationId,
         round: (Round, &Terms),

@@ -20,7 +20,8 @@ const MAX_PARCELS: u32 = 16;
 const LATE_PARCELS: usize = 3;
 /// Paced relaying sends outward no less than a usual round's updates, halved this many times.
 const MAX_HALVINGS: u32 = 3;
-/// Nor does it send what would be only just ahead of its seal. The look-ahead guesses that much unaided.
+/// Paced relaying sends nothing outward if its seal will follow within this time. The trainer's
+/// look-ahead forecasts that far well enough without it.
 const WORTHWHILE_LEAD: Micros = 400 * MS;
 
 pub(super) fn parcel(
@@ -55,6 +56,7 @@ impl Node {
         held.map(|_| ())
     }
 
+    /// Checks a child's parcel, and says whether it is now held. Dropping a good one is no error.
     fn hold_inward(&mut self, peer: StationId, parcel: Parcel) -> Result<bool, Rejection> {
         self.note_child(peer);
         let (round, manifest) = (parcel.round, &parcel.manifest);
@@ -63,14 +65,14 @@ impl Node {
         let takes = !proposed && self.chain.may_take(self.me, peer);
         let Some(terms) = self.chain.terms(round).filter(|_| takes) else { return Ok(false) };
         self.check_names(peer, &parcel)?;
-        let sum = self.unpack(&parcel)?;
-        self.check(&sum, &terms)?;
+        let sum = self.unpack_sum(&parcel)?;
+        self.check_sum(&sum, &terms)?;
 
         let has_room = |at: usize| self.chain.has_room_for(manifest[at].id, &manifest[..at]);
         // After a restart we have forgotten which of a leaf's updates we took, as it has its offers.
         let may_take = self.chain.roster().is_trusted(peer)
             || self.fence.is_passed(&self.chain) && (0..manifest.len()).all(has_room);
-        Ok(may_take && !self.is_barred(peer) && self.hold_at_a_price(peer, (round, &terms), sum))
+        Ok(may_take && !self.is_barred(peer) && self.hold_within_budget(peer, (round, &terms), sum))
     }
 
     pub(super) fn on_outward_parcel(
@@ -84,16 +86,16 @@ impl Node {
             return Ok(());
         }
         self.check_names(peer, &parcel)?;
-        let sum = self.unpack(&parcel)?;
+        let sum = self.unpack_sum(&parcel)?;
         self.relay.tally_from_parent(round, &sum.vector);
         if let Some(terms) = self.chain.terms(round) {
-            self.check(&sum, &terms)?;
+            self.check_sum(&sum, &terms)?;
             self.hold(peer, round, Source::Parent, sum);
         }
         Ok(())
     }
 
-    fn unpack(&self, parcel: &Parcel) -> Result<Sum, Rejection> {
+    fn unpack_sum(&self, parcel: &Parcel) -> Result<Sum, Rejection> {
         let layout = self.chain.layout();
         let vector = parcel.sum.unpack(layout.len(layout.fragment_of(parcel.round)))?;
         Ok(Sum {
@@ -104,8 +106,9 @@ impl Node {
         })
     }
 
-    /// A parcel from m origins is held to m caps, so an honest sum always passes. Refusals earn nothing.
-    fn check(&self, sum: &Sum, terms: &Terms) -> Result<(), Rejection> {
+    /// Checks a sum's manifest, norm and checksum. One from m origins is held to m caps, so an honest
+    /// sum always passes. An origin that offers only refused updates does not count.
+    fn check_sum(&self, sum: &Sum, terms: &Terms) -> Result<(), Rejection> {
         let (manifest, roster) = (&sum.manifest, self.chain.roster());
         let is_known = |last: &Entry| last.id.origin.index() < roster.0.len();
         if !manifest.is_sorted_by(|a, b| a.id < b.id) || !manifest.last().is_some_and(is_known) {
@@ -134,6 +137,7 @@ impl Node {
         Ok(())
     }
 
+    /// Adds a neighbour's sum to what this station holds, unless it clashes with that.
     pub(super) fn hold(&mut self, from: StationId, round: Round, source: Source, sum: Sum) -> bool {
         let manifest = sum.manifest.clone();
         let held = self.relay.add(round, source, sum, &self.chain.books().ledger);

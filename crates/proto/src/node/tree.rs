@@ -90,7 +90,7 @@ impl Node {
     pub(super) fn on_ping(&mut self, peer: StationId, ping: Ping) -> Result<(), Rejection> {
         let Some(guest) = self.children.guests.get_mut(&peer) else { return Ok(()) };
         guest.note_ping(self.now, ping.sent_at);
-        match (ping.tie, &mut guest.child) {
+        match (ping.as_child, &mut guest.child) {
             (Some((edge, report)), Some(child)) if child.edge == edge => {
                 child.report = if self.chain.roster().is_trusted(peer) {
                     *report
@@ -208,8 +208,8 @@ impl Node {
         }
         let parent = self.uplink.parent();
         let due = parent.filter(|parent| self.links.ping_is_due(self.now, parent.station));
-        let tie = due.map(|parent| (parent.station, (parent.edge, Box::new(self.report()))));
-        self.links.advance(self.now, &mut self.effects, tie);
+        let as_child = due.map(|parent| (parent.station, (parent.edge, Box::new(self.report()))));
+        self.links.advance(self.now, &mut self.effects, as_child);
         if let Some(parent) = due {
             self.send_census_inward(parent.station);
         }

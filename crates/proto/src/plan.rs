@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
 use crate::layout::NOMINAL_BITS;
-use crate::{FragmentId, Roster, Settings, StationId};
+use crate::{FragmentId, Layout, Roster, Settings, StationId};
 
 /// The one-way delays assumed within a region and between two. Only their rough sizes matter.
 const NEAR_S: f32 = 0.005;
@@ -68,8 +68,7 @@ impl Plan {
 
         let mut plan = Plan { parents: vec![None; roster.0.len()], relays, bottleneck_mbit: 0.0 };
         if settings.min_diameter == 0 {
-            let vector_mbit = settings.layout.len(FragmentId(0)) as f32 * NOMINAL_BITS / 1e6;
-            plan.grow_shallow(roster, council, &leaves, vector_mbit, centre_mbit);
+            plan.grow_shallow(roster, council, &leaves, &settings.layout, centre_mbit);
         } else {
             plan.grow_deep(roster, settings.min_diameter as usize);
         }
@@ -83,9 +82,10 @@ impl Plan {
         roster: &Roster,
         council: &[StationId],
         leaves: &[StationId],
-        vector_mbit: f32,
+        layout: &Layout,
         centre_mbit: f32,
     ) {
+        let vector_mbit = layout.len(FragmentId(0)) as f32 * NOMINAL_BITS / 1e6;
         let slot = |station, arrival_s: f32, link_mbit: f32| {
             let send_s = vector_mbit / link_mbit + SERVE_S;
             Slot { station, next_s: arrival_s + send_s, send_s }
@@ -113,7 +113,13 @@ impl Plan {
                 queue.push(Reverse((slots[best].next_s.to_bits(), best)));
             }
             if is_relay {
-                let new = slot(Some(id), at_s, roster.link_mbit(id));
+                let mut new = slot(Some(id), at_s, roster.link_mbit(id));
+                if member && layout.is_large() {
+                    // The busiest link sets the pace. The first member usually leads, and so has
+                    // the others to serve already.
+                    let served = if place == 0 { council.len() } else { 0 };
+                    new.next_s = (1 + served) as f32 * new.send_s;
+                }
                 queues
                     .entry(region)
                     .or_default()

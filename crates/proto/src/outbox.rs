@@ -20,6 +20,7 @@ use crate::{
 const MAX_WAITING: usize = 4096;
 const MAX_BYTES: usize = 256 << 20;
 const MAX_UNSYNCED: usize = 8;
+const MAX_FRESH: usize = 2;
 /// A backlog drains this many updates a round, and this many refusals, which carry no vector.
 const MAX_WEIGHTED: usize = 16;
 pub(crate) const MAX_OFFERED: usize = 64;
@@ -46,6 +47,8 @@ enum State {
 pub(crate) struct Outbox {
     next_id: UpdateId,
     waiting: VecDeque<(Update, State)>,
+    /// The newest updates' values, until they are first offered. That saves decoding them.
+    fresh: VecDeque<(UpdateId, Vector)>,
     waiting_bytes: usize,
     settled_bytes: usize,
 }
@@ -75,8 +78,13 @@ impl Outbox {
         effects: &mut Effects,
     ) -> Result<(Outbox, bool), postcard::Error> {
         let next_id = UpdateId { origin, incarnation, sequence: 0 };
-        let mut outbox =
-            Outbox { next_id, waiting: VecDeque::new(), waiting_bytes: 0, settled_bytes: 0 };
+        let mut outbox = Outbox {
+            next_id,
+            waiting: VecDeque::new(),
+            fresh: VecDeque::new(),
+            waiting_bytes: 0,
+            settled_bytes: 0,
+        };
         for record in records {
             if let Record::Update(update) = postcard::from_bytes(record)? {
                 effects.event(Event::Recovered(update.clone()));
@@ -114,13 +122,7 @@ impl Outbox {
     }
 
     /// Logs a new update.
-    pub fn log(
-        &mut self,
-        cut: &Cut,
-        base: Round,
-        values: &Vector,
-        effects: &mut Effects,
-    ) -> Ticket {
+    pub fn log(&mut self, cut: &Cut, base: Round, values: Vector, effects: &mut Effects) -> Ticket {
         let update = Update {
             id: self.next_id,
             fragment: cut.fragment,
@@ -129,6 +131,8 @@ impl Outbox {
             checksum: values.checksum(),
             values: values.pack(),
         };
+        self.fresh.truncate(MAX_FRESH - 1);
+        self.fresh.push_front((update.id, values));
         self.next_id.sequence += 1;
         let ticket =
             effects.append(File::Outbox, vec![encode(&Record::Update(update.clone())).into()]);
@@ -172,8 +176,14 @@ impl Outbox {
             let verdict = terms.verdict(layout.age(update.base, round));
             if !matches!(verdict, Verdict::Refused { .. }) {
                 tried += 1;
-                let values = (tried <= MAX_WEIGHTED).then(|| update.values.unpack(len));
-                let Some(Ok(values)) = values else { continue };
+                if tried > MAX_WEIGHTED {
+                    continue;
+                }
+                let at = self.fresh.iter().position(|(id, _)| *id == update.id);
+                let fresh = at.and_then(|at| self.fresh.remove(at)).map(|(_, values)| values);
+                let Some(values) = fresh.or_else(|| update.values.unpack(len).ok()) else {
+                    continue;
+                };
                 let mut with = terms.contribution(update, values, verdict);
                 total.iter().for_each(|total| with.add(total));
                 let norm = with.norm();

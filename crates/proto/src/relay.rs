@@ -38,21 +38,21 @@ impl Sum {
         self.packed.clone().unwrap_or_else(|| self.vector.pack())
     }
 
-    /// Adds sums that share no update. There is none of nothing.
-    pub fn merge<'a>(parts: impl IntoIterator<Item = &'a Sum>) -> Option<Sum> {
-        let mut parts = parts.into_iter().peekable();
-        let mut merged = parts.next()?.clone();
-        if parts.peek().is_some() {
-            let mut manifest = merged.manifest.to_vec();
-            for part in parts {
-                manifest.extend_from_slice(&part.manifest);
-                Arc::make_mut(&mut merged.vector).add(&part.vector);
-                merged.checksum = merged.checksum.wrapping_add(part.checksum);
-            }
-            manifest.sort();
-            (merged.manifest, merged.packed) = (manifest.into(), None);
+    /// Adds sums that share no update, unless their `total` is known. There is none of nothing.
+    fn merge(parts: &[&Sum], total: Option<&Arc<Vector>>) -> Option<Sum> {
+        let (first, rest) = parts.split_first()?;
+        if rest.is_empty() {
+            return Some((*first).clone());
         }
-        Some(merged)
+        let mut manifest: Vec<_> = parts.iter().flat_map(|part| &*part.manifest).copied().collect();
+        manifest.sort();
+        let checksum = parts.iter().map(|part| part.checksum).fold(0, u32::wrapping_add);
+        let vector = total.cloned().unwrap_or_else(|| {
+            let mut vector = Vector::clone(&first.vector);
+            rest.iter().for_each(|part| vector.add(&part.vector));
+            Arc::new(vector)
+        });
+        Some(Sum { manifest: manifest.into(), vector, checksum, packed: None })
     }
 
     /// Takes out a sum that is part of this one.
@@ -226,6 +226,12 @@ impl Open {
         self.total.0.as_ref()
     }
 
+    /// Adds up some of the sums that are held. It is usually all of them, which has been done already.
+    pub fn merge<'a>(&'a self, parts: impl Iterator<Item = &'a Sum>) -> Option<Sum> {
+        let parts: Vec<_> = parts.collect();
+        Sum::merge(&parts, self.total().filter(|_| parts.len() == self.held.len()))
+    }
+
     pub fn holds_origin(&self, origin: StationId) -> bool {
         let names = |sum: &Sum| sum.manifest.binary_search_by_key(&origin, |e| e.id.origin).is_ok();
         self.held.iter().any(|(_, sum)| names(sum))
@@ -247,7 +253,7 @@ impl Open {
     /// The sum that waits for the parent. It counts as sent.
     pub fn take_inward(&mut self) -> Option<Sum> {
         let waiting = self.held[self.cursor..].iter().filter(|(source, _)| source.goes_inward());
-        let sum = Sum::merge(waiting.map(|(_, sum)| sum))?;
+        let sum = self.merge(waiting.map(|(_, sum)| sum))?;
         self.cursor = self.held.len();
         self.parent.inward.push(sum.vector.clone());
         Some(sum)
@@ -270,7 +276,8 @@ impl Open {
             return None;
         }
         if self.batch.as_ref().is_none_or(|(cached, _)| *cached != span) {
-            self.batch = Sum::merge(waiting.iter().map(|(_, sum)| sum)).map(|sum| (span, sum));
+            let parts: Vec<_> = waiting.iter().map(|(_, sum)| sum).collect();
+            self.batch = Sum::merge(&parts, None).map(|sum| (span, sum));
         }
         let batch = self.batch.as_ref()?.1.clone();
         let sum = waiting.iter().filter(is_theirs).fold(batch, |sum, (_, own)| sum.without(own));

@@ -135,12 +135,18 @@ impl Replica {
     }
 
     /// Takes the step of a round that is awaited, and returns how far the weights moved. If anything
-    /// fails to match the seal, or the step is over the norm bound, nothing changes.
-    pub fn step(&mut self, seal: &Seal, sum: &Vector) -> Result<f32, Rejection> {
+    /// fails to match the seal, or the step is over the norm bound, nothing changes. The state `after`
+    /// it may be known already.
+    pub fn step(
+        &mut self,
+        seal: &Seal,
+        sum: &Vector,
+        after: Option<Fragment>,
+    ) -> Result<f32, Rejection> {
         bound::check_reach(seal, sum, self.norm_bound)?;
         let id = self.layout.fragment_of(seal.round);
         let before = self.get(id).ok_or(Rejection::Mismatch("any state held here"))?;
-        let after = before.stepped(seal, sum);
+        let after = after.unwrap_or_else(|| before.stepped(seal, sum));
         if after.digest != seal.state {
             return Err(Rejection::Mismatch("the seal's digest of the state"));
         }

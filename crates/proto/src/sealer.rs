@@ -62,8 +62,8 @@ pub(crate) struct Desk<'a> {
 
 pub(crate) struct Sealer {
     tip: Chain,
-    /// The fragments that have proposals in flight.
-    ahead: BTreeMap<FragmentId, Fragment>,
+    /// The fragments that have proposals in flight, each with its latest sum.
+    ahead: BTreeMap<FragmentId, (Fragment, Arc<Vector>)>,
     schedule: Schedule,
     /// No round is proposed before this, even if it is due.
     not_before: Micros,
@@ -148,7 +148,13 @@ impl Sealer {
 
     /// Forgets fragments that the replica has caught up with.
     pub fn note_committed(&mut self, round: Round) {
-        self.ahead.retain(|_, fragment| fragment.round > round);
+        self.ahead.retain(|_, (fragment, _)| fragment.round > round);
+    }
+
+    /// The state after one of our own seals, and its sum, so that neither is worked out twice.
+    pub fn outcome(&self, seal: &Seal) -> Option<(Fragment, Arc<Vector>)> {
+        let ahead = self.ahead.get(&self.tip.layout().fragment_of(seal.round));
+        ahead.filter(|(after, _)| after.round == seal.round && after.digest == seal.state).cloned()
     }
 
     /// Seals what is held for the next round. It waits for no branch.
@@ -162,7 +168,8 @@ impl Sealer {
         let round = self.tip.round() + 1;
         let held = held.filter(|_| !self.tip.books().mandate.closed);
         let id = self.tip.layout().fragment_of(round);
-        let before = self.ahead.get(&id).or(desk.replica.current(&self.tip, id))?.clone();
+        let ahead = self.ahead.get(&id).map(|(fragment, _)| fragment);
+        let before = ahead.or(desk.replica.current(&self.tip, id))?.clone();
         if self.tip.latest_terms().is_none() {
             self.clock_zero = now;
         }
@@ -170,10 +177,8 @@ impl Sealer {
         // Exactly-once rests on this line, and on no origin's honesty or memory.
         let ledger = &self.tip.books().ledger;
         let unsealed = |sum: &&Sum| !sum.manifest.iter().any(|entry| ledger.contains(entry.id));
-        let Sum { manifest, vector, .. } = Sum::merge(
-            held.into_iter().flat_map(Open::branch).filter(unsealed),
-        )
-        .unwrap_or_else(|| {
+        let merged = held.and_then(|open| open.merge(open.branch().filter(unsealed)));
+        let Sum { manifest, vector, .. } = merged.unwrap_or_else(|| {
             let vector = Arc::new(Vector::zeros(self.tip.layout().len(id)));
             Sum { manifest: [].into(), vector, checksum: 0, packed: None }
         });
@@ -234,7 +239,7 @@ impl Sealer {
 
         let after = before.stepped(&seal, &vector);
         seal.state = after.digest;
-        self.ahead.insert(id, after);
+        self.ahead.insert(id, (after, vector.clone()));
         self.tip.enter(&seal, &manifest);
         seal.books = Digest::of(self.tip.books());
         seal.signature = desk.keys.sign(&seal.digest());

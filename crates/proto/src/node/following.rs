@@ -13,8 +13,10 @@ use crate::{
 
 /// A round's whole sum, with its coded form if it came that way.
 pub(super) struct Whole {
-    pub vector: Vector,
+    pub vector: Arc<Vector>,
     pub packed: Option<Packed>,
+    /// The state that it leads to, if this station made the seal.
+    pub after: Option<Fragment>,
 }
 
 impl Node {
@@ -35,11 +37,12 @@ impl Node {
         let sum = match remainder {
             Remainder::Whole(packed) => Some(self.unpack_whole(round, packed)?),
             Remainder::Beyond { inward, rest } if is_next => {
-                let rest = self.unpack_whole(round, rest)?.vector;
+                let rest = Arc::unwrap_or_clone(self.unpack_whole(round, rest)?.vector);
                 let vector = self.relay.get(round).and_then(|open| open.complete(inward, rest));
                 Some(Whole {
-                    vector: vector.ok_or(Rejection::Mismatch("the edge's tally"))?,
+                    vector: vector.ok_or(Rejection::Mismatch("the edge's tally"))?.into(),
                     packed: None,
+                    after: None,
                 })
             }
             _ => None,
@@ -50,8 +53,9 @@ impl Node {
     pub(super) fn unpack_whole(&self, round: Round, packed: Packed) -> Result<Whole, Rejection> {
         let layout = self.chain.layout();
         Ok(Whole {
-            vector: packed.unpack(layout.len(layout.fragment_of(round)))?,
+            vector: packed.unpack(layout.len(layout.fragment_of(round)))?.into(),
             packed: Some(packed),
+            after: None,
         })
     }
 
@@ -69,7 +73,7 @@ impl Node {
         }
         if let Some(sum) = sum.as_ref().filter(|_| self.replica.awaits(seal.round)) {
             let id = self.chain.layout().fragment_of(seal.round);
-            match self.replica.step(&seal, &sum.vector) {
+            match self.replica.step(&seal, &sum.vector, sum.after.clone()) {
                 Ok(moved) => self.effects.event(Event::Stepped { round: seal.round, moved }),
                 // The seal and the sum are good, so it is our copy that is not. It will be fetched.
                 Err(Rejection::Mismatch(_)) => {
@@ -100,10 +104,9 @@ impl Node {
         });
 
         let open = self.relay.close(round);
-        if let Some(Whole { vector, packed }) =
+        if let Some(Whole { vector, packed, .. }) =
             sum.filter(|_| self.chain.roster().may_relay(self.me))
         {
-            let vector = Arc::new(vector);
             let sealed = Sealed::new(seal.clone(), &vector, packed);
             let by_raft = |id| self.council.as_ref().is_some_and(|council| council.feeds(id));
             self.children.pass_on(

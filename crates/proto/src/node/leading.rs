@@ -3,6 +3,7 @@
 use rand::Rng;
 
 use super::Node;
+use super::following::Whole;
 use crate::council::{Circumstances, Council};
 use crate::guard::Quarantines;
 use crate::links::BEAT;
@@ -144,7 +145,13 @@ impl Node {
                 let proposal =
                     postcard::from_bytes(&bytes).map_err(|_| Rejection::Malformed("a proposal"));
                 let applied = proposal.and_then(|Proposal { seal, sum }| {
-                    let sum = self.unpack_whole(round, sum)?;
+                    let ours = self.sealer().filter(|_| seal.signer == self.me);
+                    let sum = match ours.and_then(|sealer| sealer.outcome(&seal)) {
+                        Some((after, vector)) => {
+                            Whole { vector, packed: Some(sum), after: Some(after) }
+                        }
+                        None => self.unpack_whole(round, sum)?,
+                    };
                     self.apply(seal, Some(sum))
                 });
                 if let Err(reason) = applied {

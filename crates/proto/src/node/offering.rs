@@ -154,7 +154,7 @@ impl Node {
             self.chain.layout().len(cut.fragment),
             "an update of the wrong length"
         );
-        let ticket = self.outbox.log(&cut, base, &Vector(values), &mut self.effects);
+        let ticket = self.outbox.log(&cut, base, Vector(values), &mut self.effects);
         let due_at = self.cadence.cut.rang_at;
         self.cadence.updated_at[cut.fragment.index()] = Some(due_at);
         self.cadence.logging.get_or_insert((ticket, due_at));

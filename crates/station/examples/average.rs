@@ -16,7 +16,7 @@ use std::{env, fs, io, thread};
 
 use relaywood_optim::{Params, Step};
 use relaywood_proto::{self as proto, Genesis, Lockstep, Node, Roster, Settings, StationId, Trust};
-use relaywood_station::{Config, Identity, Station, prepare_state};
+use relaywood_station::{Config, Identity, Station, Trainer, prepare_state};
 
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
 
@@ -39,23 +39,26 @@ fn main() -> Result<()> {
         thread::sleep(POLL);
     }
     trainer.submit(&vector, 0.0)?;
-    let await_sweep = |sweep: u64| -> Result<()> {
+    let await_sweep = |trainer: &mut Trainer, weights: &mut [f32], sweep: u64| -> Result<()> {
         let is_done = |node: &Node| {
             node.chain().round().0 >= sweep * u64::from(node.chain().layout().fragments)
         };
-        while !station.inspect(is_done)? {
+        loop {
+            let is_done = station.inspect(is_done)?;
+            trainer.read(weights)?;
+            if is_done {
+                return Ok(());
+            }
             thread::sleep(POLL);
         }
-        Ok(())
     };
-    await_sweep(1)?;
+    await_sweep(&mut trainer, &mut weights, 1)?;
     println!("ready");
     for (sweep, _) in (2..).zip(io::stdin().lines()) {
-        trainer.read(&mut weights)?;
         let before = station.inspect(state)?;
         trainer.submit(&vector, 0.0)?;
         station.finish_step();
-        await_sweep(sweep)?;
+        await_sweep(&mut trainer, &mut weights, sweep)?;
         println!("averaged");
         let mean = mean(&before, &station.inspect(state)?);
         fs::write(path.with_extension("mean"), bytemuck::cast_slice(&mean))?;

@@ -1,6 +1,8 @@
 //! The loop that feeds the node, and carries out what it asks for.
 
 use std::collections::BTreeMap;
+use std::future::ready;
+use std::mem::take;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -92,16 +94,15 @@ impl Driver {
         let shared = self.shared.clone();
         let (timer, stop) = (sleep_until(Instant::now()), shared.stop.notified());
         tokio::pin!(timer, stop);
-        // Each of a large model's inputs takes long, and what follows from it must not wait for the rest.
-        let most = if shared.node.lock().chain().layout().is_large() { 1 } else { MAX_INPUTS };
         let mut batch = Vec::new();
         loop {
-            let mut from_disk = None;
+            let (mut from_disk, room) = (None, MAX_INPUTS - batch.len());
             tokio::select! {
                 biased;
                 () = &mut stop => return self.finish().await,
                 received = self.disk_events.recv() => from_disk = Some(received.ok_or(Error::Stopped)?),
-                _ = self.inputs.recv_many(&mut batch, most) => {}
+                _ = self.inputs.recv_many(&mut batch, room) => {}
+                () = ready(()), if room < MAX_INPUTS => {}
                 () = &mut timer => {}
                 () = shared.wake.notified() => {}
             }
@@ -113,7 +114,7 @@ impl Driver {
         }
     }
 
-    /// Gives the node all that has come in, and says when it next needs the time.
+    /// Gives the node what has come in, and says when it next needs the time.
     fn turn(&mut self, from_disk: Option<DiskEvent>, batch: &mut Vec<Input>) -> Micros {
         let shared = self.shared.clone();
         let mut node = shared.node.lock();
@@ -121,7 +122,11 @@ impl Driver {
         from_disk
             .into_iter()
             .for_each(|from_disk| self.handle_disk_event(&mut node, now, from_disk));
-        for input in batch.drain(..) {
+        // Each of a large model's vectors takes long. What follows from one must not wait for the rest,
+        // and neither must pings and votes.
+        let (is_small, mut is_first) = (!node.chain().layout().is_large(), true);
+        let is_due = |input: &mut Input| is_small || input.may_overtake() || take(&mut is_first);
+        for input in batch.extract_if(.., is_due) {
             if let Input::Caller(..) = input {
                 // What was meant for the caller's old connection must not reach its new one.
                 self.drain(&mut node, now);

@@ -47,6 +47,22 @@ pub(crate) enum Input {
     Connection { link: Link, serial: u64, event: ConnectionEvent },
 }
 
+impl Input {
+    /// Whether it may be handled before bulk messages that came earlier, as it could have passed them
+    /// on the wire.
+    pub fn may_overtake(&self) -> bool {
+        match self {
+            Input::Connection { event: ConnectionEvent::Message(message), .. } => {
+                message.lane() == Lane::Control
+            }
+            Input::Connection { event, .. } => {
+                matches!(event, ConnectionEvent::Connected | ConnectionEvent::Sent)
+            }
+            Input::Caller(..) => false,
+        }
+    }
+}
+
 /// The driver's handle on a connection's task. Dropping it closes the connection.
 struct Handle {
     serial: u64,
@@ -101,6 +117,7 @@ impl Network {
         let roster = chain.roster();
         let speed_mbit = |id| roster.get(id).map_or(f32::INFINITY, |station| station.link_mbit);
         let bytes_per_ms = speed_mbit(self.me).min(speed_mbit(link.peer())) * 125.0;
+        let longest_batch = if chain.layout().is_large() { 64_000 } else { 16_000 };
         self.next_serial += 1;
         let (serial, queue) = (self.next_serial, Arc::<Queue>::default());
         let connection = Connection {
@@ -112,8 +129,8 @@ impl Network {
                 true => Message::max_len(chain.layout(), roster.0.len()),
                 false => Message::max_leaf_len(chain.layout()),
             },
-            // About 4 ms of the slower link, and no more than one TLS record.
-            batch_len: ((4.0 * bytes_per_ms) as usize).clamp(4_000, 16_000),
+            // About 4 ms of the slower link, and no more than one TLS record unless vectors are long.
+            batch_len: ((4.0 * bytes_per_ms) as usize).clamp(4_000, longest_batch),
         };
         let task = tokio::spawn(connection.run(handshake)).abort_handle();
         self.handles.insert(link, Handle { serial, queue, task });

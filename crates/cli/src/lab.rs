@@ -21,7 +21,10 @@ pub enum Command {
     Race {
         #[command(flatten)]
         scenario: ScenarioArgs,
-        /// The folder for the plot and the two runs
+        /// How many races to run, on the scenario's seed and those after it
+        #[arg(long, value_name = "N", default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..))]
+        seeds: u32,
+        /// The folder for each race's plot and two runs
         #[arg(long, value_name = "DIR", default_value = "race")]
         out: PathBuf,
     },
@@ -101,10 +104,12 @@ impl Command {
     pub fn run(self) -> Result<ExitCode> {
         match self {
             Command::Run(run) => return run.run(),
-            Command::Race { scenario, out } => {
-                let race = relaywood_lab::race(&scenario.load()?, &out, |news| println!("{news}"))?;
-                println!("\n{race}\n\nplot: {}", out.join("race.svg").display());
-                return Ok(ExitCode::from(u8::from(!race.passed())));
+            Command::Race { scenario, seeds, out } => {
+                let series = relaywood_lab::Series::run(&scenario.load()?, seeds, &out, |news| {
+                    println!("{news}")
+                })?;
+                println!("{series}");
+                return Ok(ExitCode::from(u8::from(!series.passed())));
             }
             Command::History { dir, station } => {
                 with_stdout(|out| relaywood_lab::write_history(out, &dir, &station))?;

@@ -30,7 +30,7 @@ use std::path::PathBuf;
 
 use founding::Founding;
 pub use history::write_history;
-pub use race::{Race, race};
+pub use race::Series;
 pub use report::Report;
 use scenario::Scenario;
 pub use worker::run_station;

@@ -2,6 +2,7 @@
 
 mod plot;
 mod rival;
+mod series;
 
 use std::path::Path;
 use std::{fmt, fs};
@@ -16,6 +17,7 @@ use crate::run::{Curve, time_to_stay};
 use crate::scenario::Scenario;
 use crate::{Options, Report, run_founded};
 use rival::{Course, Trial};
+pub use series::Series;
 
 /// The rival gets this many times as long as its plan should take, so that it is sure to finish.
 const SPARE_TIME: f64 = 1.1;
@@ -37,8 +39,9 @@ struct Runner {
 
 /// The contents of `race.json`. It is shown as a table.
 #[derive(Clone, Debug, Serialize)]
-pub struct Race {
+struct Race {
     name: String,
+    seed: u64,
     /// Whether Relaywood kept every promise, and the rival's audit was clean too.
     passed: bool,
     pass_mark: f32,
@@ -55,11 +58,25 @@ impl Runner {
         let time_to_pass_mark_s = time_to_stay(&curve, mark);
         Runner { name, real, accuracy, time_to_pass_mark_s, ratio: None, curve }
     }
+
+    /// Fills in each runner's ratio to the first.
+    fn compared(mut runners: Vec<Runner>) -> Vec<Runner> {
+        let our_s = runners[0].time_to_pass_mark_s;
+        for runner in &mut runners {
+            runner.ratio =
+                runner.time_to_pass_mark_s.zip(our_s).map(|(theirs, ours)| theirs / ours);
+        }
+        runners
+    }
+
+    fn time(&self) -> String {
+        self.time_to_pass_mark_s.map_or("never".into(), |at_s| format!("{at_s:.1} s"))
+    }
 }
 
 /// Runs the scenario, then tunes and runs its synchronous rival, and draws the two with the
 /// baselines. `tell` is given each run's summary as it ends.
-pub fn race(scenario: &Scenario, out: &Path, tell: impl Fn(&dyn fmt::Display)) -> Result<Race> {
+fn race(scenario: &Scenario, out: &Path, tell: impl Fn(&dyn fmt::Display)) -> Result<Race> {
     let options = Options::new(out.join("relaywood"));
     let founding = Founding::new(scenario, &options)?;
     let (task, mlp) = (founding.workload.built_in()).context(
@@ -85,12 +102,15 @@ pub fn race(scenario: &Scenario, out: &Path, tell: impl Fn(&dyn fmt::Display)) -
     let best = rival::curve(&course, trials[0].plan);
     let others = virtual_curves(scenario, &founding, &baselines, &best, synchronous_step_s);
     runners.extend(others.into_iter().map(|(name, curve)| Runner::new(name, false, curve, mark)));
-    let our_s = runners[0].time_to_pass_mark_s;
-    for runner in &mut runners {
-        runner.ratio = runner.time_to_pass_mark_s.zip(our_s).map(|(theirs, ours)| theirs / ours);
-    }
-    let (name, passed) = (scenario.name.clone(), ours.passed() && theirs.passed());
-    let race = Race { name, passed, pass_mark: mark, runners, synchronous_step_s, trials };
+    let race = Race {
+        name: scenario.name.clone(),
+        seed: scenario.seed,
+        passed: ours.passed() && theirs.passed(),
+        pass_mark: mark,
+        runners: Runner::compared(runners),
+        synchronous_step_s,
+        trials,
+    };
     race.write(out)?;
     Ok(race)
 }
@@ -150,9 +170,8 @@ fn virtual_curves(
 }
 
 impl Race {
-    /// Whether Relaywood kept every promise, and the rival's audit was clean too.
-    pub fn passed(&self) -> bool {
-        self.passed
+    fn runner(&self, name: &str) -> Option<&Runner> {
+        self.runners.iter().find(|runner| runner.name == name)
     }
 
     fn write(&self, out: &Path) -> Result<()> {
@@ -170,7 +189,7 @@ impl fmt::Display for Race {
         let heading = format!("to reach {:.2}% and stay", self.pass_mark);
         write!(f, "{heading:38} {:>8} {:>9} {:>7}", "final", "time", "ratio")?;
         for runner in &self.runners {
-            let time = runner.time_to_pass_mark_s.map_or("never".into(), |s| format!("{s:.1} s"));
+            let time = runner.time();
             let ratio = runner.ratio.map_or(String::new(), |ratio| format!("{ratio:.2}"));
             let kind = if runner.real { "real cluster" } else { "virtual time" };
             write!(

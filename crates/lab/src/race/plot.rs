@@ -40,7 +40,7 @@ pub fn draw(race: &Race) -> Result<String> {
         .draw()?;
     chart.draw_series(DashedLineSeries::new([(0.0, mark), (end_s, mark)], 6, 5, BLACK.into()))?;
     for (name, colour) in DRAWN {
-        let Some(runner) = race.runners.iter().find(|runner| runner.name == name) else { continue };
+        let Some(runner) = race.runner(name) else { continue };
         let style = colour.stroke_width(if runner.real { 3 } else { 1 });
         let shown = runner.curve.iter().copied().take_while(|(at_s, _)| *at_s <= end_s);
         (chart.draw_series(LineSeries::new(shown, style))?)

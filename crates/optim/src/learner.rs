@@ -12,6 +12,11 @@ use crate::{Params, Step, spread};
 const WIDE: f32 = 64.0;
 /// The rounding error is kept in a byte, in this part of a grid step.
 const ERROR_UNIT: f32 = 1.0 / 254.0;
+/// A gradient shows only one direction of the curvature, so its change is counted a little over.
+const REVISION_GAIN: f32 = 1.3;
+/// The logarithms of the smallest and the largest [`revision`].
+const LEAST_REVISION: f32 = -2.0;
+const MOST_REVISION: f32 = 1.0;
 
 /// The units that a run's updates share.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -20,6 +25,21 @@ pub struct Scale {
     pub grid: f32,
     /// The longest that one fragment's update may be, per unit of mass.
     pub clip: f32,
+}
+
+/// What to multiply a gradient by, if its `loss` has changed by `change` while it was being computed.
+///
+/// The model seldom goes just where a slow station forecast. If it has already moved in the
+/// station's favour, the old gradient would push it too far, and it would swing to and fro. A loss
+/// that tails off exponentially changes its gradient in step with itself, so that much of the
+/// staleness can be undone with no second pass. It is 1 if the loss is unknown or not positive.
+pub fn revision(change: f32, loss: f32) -> f32 {
+    let relative = REVISION_GAIN * change / loss;
+    if loss > 0.0 && relative.is_finite() {
+        relative.clamp(LEAST_REVISION, MOST_REVISION).exp()
+    } else {
+        1.0
+    }
 }
 
 /// One station's work on one fragment since its last update.
@@ -59,6 +79,18 @@ impl Learner {
     /// A slow or distant station so looks further ahead than a quick or central one.
     pub fn look_ahead(&mut self, outlook: &Outlook, weights_out: &mut [f32]) {
         self.seen = Some(Look::take(outlook, self.seen.take(), weights_out));
+    }
+
+    /// This fragment's part of the change in a step's loss, from where its `gradient` was taken to
+    /// where it would be taken now if steps took no time. See [`revision`].
+    pub fn loss_change(&self, outlook: &Outlook, gradient: &[f32]) -> f32 {
+        // In less than a sweep there is seldom any news.
+        let Some(seen) = self.seen.as_ref().filter(|_| outlook.step_sweeps > 1.0) else {
+            return 0.0;
+        };
+        let mut point = vec![0.0; gradient.len()];
+        Look::take(&Outlook { step_sweeps: 0.0, ..*outlook }, None, &mut point);
+        seen.loss_change(gradient, &point)
     }
 
     /// Takes the gradient of a trainer step. One that is not finite is ignored.

@@ -17,7 +17,7 @@ pub mod tune;
 mod vector;
 mod whitener;
 
-pub use learner::{Learner, Scale};
+pub use learner::{Learner, Scale, revision};
 pub use look::{Heard, Outlook};
 pub use params::{Params, Step};
 pub use strips::{Strip, deal};

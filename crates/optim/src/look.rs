@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use crate::vector::{distance, norm};
+use crate::vector::{distance, norm, sum_pairs};
 use crate::whitener::Whitener;
 use crate::{Params, Step, spread};
 
@@ -96,6 +96,17 @@ impl Look {
             most_move,
             spent: 0.0,
         }
+    }
+
+    /// By how much the loss whose `gradient` was taken here has changed on the way to `point`, to
+    /// first order.
+    pub fn loss_change(&self, gradient: &[f32], point: &[f32]) -> f32 {
+        let along = |values: &[f32]| sum_pairs(gradient, values, |g, v| f64::from(g * v));
+        let here = match &self.point {
+            Some(point) => along(point),
+            None => along(&self.weights) - f64::from(self.coast) * along(&self.velocity),
+        };
+        (along(point) - here) as f32
     }
 
     /// Lets go of the old state for the one that the next seal gave.

@@ -1,7 +1,9 @@
 //! What the protocol relies on the optimiser for.
 
 use relaywood_optim::tune::{self, Gathered};
-use relaywood_optim::{Conditions, Heard, Learner, Outlook, Params, Sample, Scale, Step, Survey};
+use relaywood_optim::{
+    Conditions, Heard, Learner, Outlook, Params, Sample, Scale, Step, Survey, revision,
+};
 
 const SHAPES: [[usize; 2]; 2] = [[4, 6], [4, 1]];
 const LEN: usize = 28;
@@ -139,6 +141,32 @@ fn the_model_waits_for_silent_stations_but_not_for_ever() {
         })
         .collect();
     assert!(pace[99] == 1.0 && pace[125] < 0.4 && pace[899] > 0.9, "{pace:?}");
+}
+
+#[test]
+fn a_gradient_is_revised_towards_the_one_that_a_quick_step_would_have_given() {
+    let loss = |point: &[f32]| (point.iter().sum::<f32>() / 10.0).exp();
+    // The model sets off after the look, either in the station's favour or against it.
+    for push in [1, -1] {
+        let (mut run, mut learner) = (Run::new(f32::INFINITY), Learner::new(LEN));
+        let (mut then, mut now) = ([0.0; LEN], [0.0; LEN]);
+        learner.look_ahead(&run.outlook(&[]), &mut then);
+        (0..20).for_each(|_| _ = run.seal(&[push; LEN], 0.1, STATIONS));
+        let quick = Outlook { step_sweeps: 0.0, ..run.outlook(&[]) };
+        Learner::new(LEN).look_ahead(&quick, &mut now);
+
+        let change = learner.loss_change(&run.outlook(&[]), &[loss(&then) / 10.0; LEN]);
+        let (revised, wanted) = (revision(change, loss(&then)), loss(&now) / loss(&then));
+        assert!((revised - wanted).abs() < 0.5 * (1.0 - wanted).abs(), "{revised} for {wanted}");
+    }
+}
+
+#[test]
+fn a_revision_is_bounded_and_needs_a_loss() {
+    assert!(revision(1e30, 1.0) < 3.0 && revision(-1e30, 1.0) > 0.1);
+    for (change, loss) in [(1.0, f32::NAN), (1.0, 0.0), (1.0, -1.0), (f32::NAN, 1.0)] {
+        assert_eq!(revision(change, loss), 1.0);
+    }
 }
 
 #[test]

@@ -31,6 +31,15 @@ impl View {
 
     /// Writes the weights at which a trainer whose steps take `step_s` should take its next gradient.
     pub fn look_ahead(&self, learner: &mut Learner, step_s: f32, weights_out: &mut [f32]) {
+        self.with_outlook(step_s, |outlook| learner.look_ahead(outlook, weights_out));
+    }
+
+    /// [`Learner::loss_change`], for a step that has just ended.
+    pub fn loss_change(&self, learner: &Learner, step_s: f32, gradient: &[f32]) -> f32 {
+        self.with_outlook(step_s, |outlook| learner.loss_change(outlook, gradient))
+    }
+
+    fn with_outlook<T>(&self, step_s: f32, then: impl FnOnce(&Outlook) -> T) -> T {
         let heard: Vec<_> = (self.heard.iter())
             .map(|(ahead, sum, unit)| Heard { sweeps_ahead: *ahead, sum: &sum.0, unit: *unit })
             .collect();
@@ -44,6 +53,6 @@ impl View {
             // Every fragment may move at once.
             most_move: self.norm_bound / (self.fragments as f32).sqrt(),
         };
-        learner.look_ahead(&outlook, weights_out);
+        then(&outlook)
     }
 }

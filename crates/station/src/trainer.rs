@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use relaywood_optim::{Learner, Sample};
+use relaywood_optim::{Learner, Sample, revision};
 use relaywood_proto::{Cut, FragmentId, Layout, Node, Round, View};
 
 use crate::shared::Shared;
@@ -147,6 +147,7 @@ impl Trainer {
     ) -> Result<()> {
         self.shared.check_running()?;
         let threads = if self.is_large() { SUBMIT_THREADS } else { 1 };
+        let revision = revision(self.loss_change(&copy), loss);
         let (layout, works) = (&self.layout, &self.shared.work);
         let add = |first: usize, part: &mut Vec<f32>| {
             let mut norms = 0.0;
@@ -155,6 +156,9 @@ impl Trainer {
             {
                 part.clear();
                 layout.blocks(fragment).for_each(|block| copy(block, part));
+                if revision != 1.0 {
+                    part.iter_mut().for_each(|value| *value *= revision);
+                }
                 let mut work = works[fragment.index()].lock();
                 work.learner.add_gradient(part);
                 work.base = work.base.into_iter().chain([*base]).min();
@@ -170,6 +174,19 @@ impl Trainer {
         });
         self.measure(norms / self.layout.fragments as f32, loss);
         Ok(())
+    }
+
+    /// How the step's loss has changed since the weights were read. A large model does not keep
+    /// them, and is seldom sealed during a step.
+    fn loss_change(&mut self, copy: impl Fn(Range<usize>, &mut Vec<f32>)) -> f32 {
+        let views = if self.is_large() { Vec::new() } else { self.views() };
+        let change = |(fragment, view): (FragmentId, View)| {
+            self.part.clear();
+            self.layout.blocks(fragment).for_each(|block| copy(block, &mut self.part));
+            let work = self.shared.work[fragment.index()].lock();
+            view.loss_change(&work.learner, self.sample.step_s, &self.part)
+        };
+        views.into_iter().map(change).sum()
     }
 
     fn measure(&mut self, norm: f32, loss: f32) {

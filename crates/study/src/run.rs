@@ -39,7 +39,7 @@ pub fn run(setup: &Setup, profile: &Profile, variant: Variant, stop_s: f64) -> O
     let count = setup.task.shards.len();
     let mut stations: Vec<_> =
         (0..count).map(|at| Station::new(setup, profile, at, &mut rng)).collect();
-    stations.iter_mut().for_each(|station| station.stop_until(0.0, &leader));
+    stations.iter_mut().for_each(|station| station.start(rng.random(), &leader));
     let (mut now_s, mut measure_s, mut curve) = (0.0, stop_s / 200.0, Vec::new());
     for fragment in (0..profile.fragments).cycle() {
         let round_s = leader.sweep_s / profile.fragments as f64;

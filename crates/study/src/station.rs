@@ -1,7 +1,7 @@
 //! One station's trainer and learners, seen from the leader's clock.
 
 use rand::Rng;
-use relaywood_optim::{Heard, Learner, Outlook, Sample, Scale};
+use relaywood_optim::{Heard, Learner, Outlook, Sample, Scale, revision};
 use relaywood_task::baseline::Setup;
 use relaywood_task::{Dataset, Trainer};
 
@@ -27,6 +27,8 @@ pub struct Station<'a> {
     due_s: f64,
     worked_s: f64,
     loss: f32,
+    /// The steps finished so far.
+    steps: u32,
     has_cut: bool,
 }
 
@@ -46,8 +48,19 @@ impl<'a> Station<'a> {
             due_s: 0.0,
             worked_s: 0.0,
             loss: 0.0,
+            steps: 0,
             has_cut: false,
         }
+    }
+
+    /// Starts the trainer after the share `phase` of a step, as the lab does.
+    pub fn start(&mut self, phase: f64, leader: &Leader) {
+        self.stop_until(phase * self.step_s, leader);
+    }
+
+    /// A station times its steps from one gradient to the next, so at first it does not know.
+    fn known_step_s(&self) -> f64 {
+        if self.steps > 1 { self.step_s } else { 0.0 }
     }
 
     /// Forgets all work, and does none before `time_s`.
@@ -83,6 +96,18 @@ impl<'a> Station<'a> {
     }
 
     fn look_ahead(&mut self, leader: &Leader, at: usize) -> Vec<f32> {
+        let mut weights = vec![0.0; leader.fragments[at].newest().params.weights().len()];
+        self.with_outlook(leader, at, |learner, outlook| learner.look_ahead(outlook, &mut weights));
+        self.local_steps[at].shift(&leader.variant, &mut weights);
+        weights
+    }
+
+    fn with_outlook<T>(
+        &mut self,
+        leader: &Leader,
+        at: usize,
+        then: impl FnOnce(&mut Learner, &Outlook) -> T,
+    ) -> T {
         let (profile, fragment) = (&leader.profile, &leader.fragments[at]);
         let foresees = leader.variant.look_ahead == LookAhead::Full && !profile.lock_step;
         let heard_s = self.due_s - self.delay_s;
@@ -99,37 +124,39 @@ impl<'a> Station<'a> {
             step: sealed.step,
             heard: &heard,
             lead_sweeps: sweeps(self.due_s + self.delay_s - sealed.at_s).ceil(),
-            step_sweeps: sweeps(self.step_s),
+            step_sweeps: sweeps(self.known_step_s()),
             sealed_sweeps: sealed.sweeps,
             most_move: leader.norm_bound / (profile.fragments as f32).sqrt(),
         };
-        let mut weights = vec![0.0; sealed.params.weights().len()];
-        self.learners[at].look_ahead(&outlook, &mut weights);
-        self.local_steps[at].shift(&leader.variant, &mut weights);
-        weights
+        then(&mut self.learners[at], &outlook)
     }
 
     fn finish_step(&mut self, leader: &Leader) {
         let Some(gradient) = self.gradient.take() else { return };
-        for (at, fragment) in leader.fragments.iter().enumerate() {
-            let gradient = fragment.gather(&gradient);
+        let parts: Vec<_> = leader.fragments.iter().map(|f| f.gather(&gradient)).collect();
+        let change = |(at, part): (usize, &Vec<f32>)| {
+            self.with_outlook(leader, at, |learner, outlook| learner.loss_change(outlook, part))
+        };
+        let change = parts.iter().enumerate().map(change).sum();
+        let revision = if leader.variant.revises() { revision(change, self.loss) } else { 1.0 };
+        for (at, mut gradient) in parts.into_iter().enumerate() {
+            gradient.iter_mut().for_each(|value| *value *= revision);
             self.learners[at].add_gradient(&gradient);
             if leader.variant.local_rate > 0.0 {
                 self.local_steps[at].add(&gradient);
             }
         }
         self.worked_s = self.due_s;
+        self.steps += 1;
     }
 
     /// The station's update, if it has finished a step since its last one.
     pub fn cut(&mut self, fragment: usize, scale: Scale, sweep_s: f64) -> Option<Vec<i32>> {
+        let step_s = self.known_step_s();
         let learner = Some(&mut self.learners[fragment]).filter(|learner| learner.has_work())?;
         let covered_s = std::mem::replace(&mut self.covered_s[fragment], self.worked_s);
-        let mass = if self.step_s > sweep_s {
-            (self.worked_s - covered_s).min(self.step_s) / sweep_s
-        } else {
-            1.0
-        };
+        let mass =
+            if step_s > sweep_s { (self.worked_s - covered_s).min(step_s) / sweep_s } else { 1.0 };
         self.has_cut = true;
         self.local_steps[fragment].restart();
         Some(learner.cut(mass as f32, scale, f32::INFINITY))
@@ -140,7 +167,7 @@ impl<'a> Station<'a> {
         let norm = norms.sum::<f32>() / self.learners.len() as f32;
         let loop_s = 2.0 * self.delay_s + profile.commit_s;
         Sample {
-            step_s: if norm > 0.0 { self.step_s as f32 } else { 0.0 },
+            step_s: self.known_step_s() as f32,
             loop_s: if self.has_cut { loop_s as f32 } else { 0.0 },
             norm,
             loss: self.loss,

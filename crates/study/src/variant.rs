@@ -27,6 +27,9 @@ pub struct Variant {
     /// Leave gradients as they are.
     #[arg(long)]
     pub no_whitening: bool,
+    /// Use a slow station's gradient as it is, however its loss has changed meanwhile.
+    #[arg(long)]
+    pub no_revision: bool,
     /// Leave out the L2 penalty.
     #[arg(long)]
     pub no_decay: bool,
@@ -39,6 +42,11 @@ pub struct Variant {
 }
 
 impl Variant {
+    /// Whether stations revise their gradients.
+    pub fn revises(&self) -> bool {
+        !self.no_revision && self.plain.is_none()
+    }
+
     /// The step to seal instead of `step`, when the share `done` of the run has passed.
     pub fn adjust(&self, mut step: Step, sync_rate: f32, done: f32) -> Step {
         if let Some(factor) = self.plain {

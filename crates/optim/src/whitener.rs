@@ -16,7 +16,10 @@ const BLOCK_COLUMNS: usize = 64;
 /// Only a large model has fragments this long. Its blocks are half as wide.
 const LONG_FRAGMENT: usize = 900_000;
 /// Added to every eigenvalue, as a share of their mean.
-const DAMPING: f32 = 0.1;
+const DAMPING: f32 = 0.08;
+/// Added to every eigenvalue of the inverse. A direction that was weakened more would sink under
+/// the grid, and its rounding noise, scaled back up at each refresh, would weaken it without end.
+const FLOOR: f32 = 0.1;
 /// A vector's entries move like those of a matrix whose entries have this variance.
 const VECTOR_VARIANCE: f32 = 0.125;
 /// A block with less than this part of its natural share of the gradient is not boosted further.
@@ -77,6 +80,12 @@ struct Factor {
     gain: f32,
 }
 
+impl Factor {
+    fn undoing(&self) -> Matrix {
+        self.inverse.clone().inverse().affine(1.0 / self.gain, 0.0)
+    }
+}
+
 /// One fragment's whitening. Before the first refresh it changes nothing.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct Whitener {
@@ -127,11 +136,9 @@ impl Whitener {
 
     /// The whitener after `weight` of each covariance is replaced by that of a sealed `sum`.
     pub(crate) fn refreshed(&self, sum: &[i32], weight: f32) -> Option<Self> {
-        let blocks = self.blocks.iter().zip(self.unpacked()).enumerate().collect();
-        let fresh = spread::each(sum.len(), blocks, |(at, (block, old))| {
-            let undo =
-                self.factors.get(at).map(|factor| damped(old).affine(1.0 / factor.gain, 0.0));
-            block.covariance(sum, undo)
+        let blocks = self.blocks.iter().enumerate().collect();
+        let fresh = spread::each(sum.len(), blocks, |(at, block)| {
+            block.covariance(sum, self.factors.get(at).map(Factor::undoing))
         });
         let total = Some(fresh.iter().map(Matrix::trace).sum::<f32>()).filter(|t| t.is_normal())?;
         let weight = if self.factors.is_empty() { 1.0 } else { weight };
@@ -159,11 +166,13 @@ impl Whitener {
         }
         let natural_norm = self.natural_norm();
         let factor = |(block, covariance): (&Block, Matrix)| {
-            let mean = covariance.trace() / covariance.columns as f32;
-            let inverse = damped(covariance).inverse();
+            let size = covariance.columns as f32;
+            let mean = covariance.trace() / size;
+            let inverse = damped(covariance).inverse().affine(1.0, FLOOR);
             // This is trace(inverse × covariance × inverse), with no product to work out.
             let squares = sum_pairs(&inverse.values, &inverse.values, |a, b| f64::from(a * b));
-            let energy = mean * (inverse.trace() - DAMPING * squares as f32).max(0.0);
+            let of_floor = size * FLOOR * (1.0 + FLOOR * (1.0 + DAMPING));
+            let energy = mean * (inverse.trace() + of_floor - DAMPING * squares as f32).max(0.0);
             let share = block.natural_energy() / (natural_norm * natural_norm);
             Factor { inverse, gain: (share / (energy + FAINTEST * share)).sqrt() }
         };
@@ -219,6 +228,33 @@ mod tests {
         let mut gradient = [1.0; 4];
         whitener.apply(&mut gradient);
         assert!(gradient[1] > 10.0 * gradient[0] && gradient[0] > 0.0, "{gradient:?}");
+    }
+
+    /// Sixteen rows of evenly spread values, whose first of 32 inputs is five times the rest.
+    fn gradient(round: u32) -> Vec<f32> {
+        let mixed =
+            |at: u32| at.wrapping_mul(0x9e37_79b9).rotate_left(13).wrapping_mul(0x85eb_ca6b);
+        let value = |at: u32| mixed(512 * round + at) as i32 as f32 / i32::MAX as f32;
+        (0..512).map(|at| value(at) * if at % 32 == 0 { 5.0 } else { 1.0 }).collect()
+    }
+
+    #[test]
+    fn rounding_noise_does_not_make_a_strong_input_seem_ever_stronger() {
+        let mut whitener = Whitener::new(&[[16, 32]], 512).unwrap();
+        for round in 0..200 {
+            let mut sum = gradient(round);
+            whitener.apply(&mut sum);
+            let grid = norm(&sum) as f32 / 512f32.sqrt();
+            // Error feedback adds noise of up to a step to every value, however small it is.
+            let noise = gradient(1000 + round).into_iter().cycle().skip(1).step_by(2);
+            let rounded = sum
+                .iter()
+                .zip(noise)
+                .map(|(value, noise)| (value / grid + noise / 2.0).round() as i32);
+            whitener = whitener.refreshed(&rounded.collect::<Vec<_>>(), 0.2).unwrap();
+        }
+        // Its true share of the covariance is 25 in 56.
+        assert!((0.35..0.7).contains(&whitener.covariances[0]), "{}", whitener.covariances[0]);
     }
 
     #[test]

@@ -192,8 +192,12 @@ impl Progress {
     /// Notes a round's turnout, and returns the share of the usual pace that is wise.
     ///
     /// The stations that are left when others fall silent pull towards their own data, so the
-    /// model waits for a while. In time it takes the smaller turnout as usual, and goes on.
+    /// model waits for a while. In time it takes the smaller turnout as usual, and goes on. A run
+    /// starts by expecting everyone, as the first to report are the quick and the near.
     fn take_pace(&mut self, turnout: f32, lag: f32) -> f32 {
+        if self.age == 0.0 {
+            (self.turnout, self.usual_turnout) = (turnout, 1.0);
+        }
         self.turnout += (turnout - self.turnout) / lag.max(TURNOUT_SWEEPS);
         let fading = 1.0 - 1.0 / (lag * (PATIENCE + self.age));
         self.usual_turnout = (self.usual_turnout * fading).max(self.turnout.min(1.0));
@@ -224,9 +228,7 @@ struct Aim {
 impl Aim {
     fn new(now: &Conditions, age: f32, pace: f32, natural_norm: f32) -> Self {
         let (recipe, lag) = (now.recipe(), now.lag_sweeps());
-        // The first lags are counted too short, before slow and distant stations have reported.
-        let warming =
-            (age.min((now.elapsed_s / now.sweep_s + 1.0) / lag) / recipe.warm_up).min(1.0);
+        let warming = (age / recipe.warm_up).min(1.0);
         let cooling = ((1.0 - now.elapsed_s / now.planned_s) / COOLING_SHARE).clamp(COLDEST, 1.0);
         let heat = warming * cooling * pace / lag;
         let maturity = 1.0 + age / recipe.prime;

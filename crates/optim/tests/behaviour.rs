@@ -144,6 +144,15 @@ fn the_model_waits_for_silent_stations_but_not_for_ever() {
 }
 
 #[test]
+fn the_first_few_stations_do_not_set_off_on_their_own() {
+    let travelled = |updates| {
+        let mut run = Run::new(f32::INFINITY);
+        (0..40).map(|_| run.seal(&noise(0, 10), 0.1, updates)).sum::<f32>()
+    };
+    assert!(travelled(STATIONS / 4) < 0.01 * travelled(STATIONS));
+}
+
+#[test]
 fn a_gradient_is_revised_towards_the_one_that_a_quick_step_would_have_given() {
     let loss = |point: &[f32]| (point.iter().sum::<f32>() / 10.0).exp();
     // The model sets off after the look, either in the station's favour or against it.

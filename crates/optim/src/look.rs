@@ -10,7 +10,9 @@ use crate::{Params, Step, spread};
 /// A push that was heard is likely to go on for some rounds, so it counts this many times.
 const HEARD_PERSISTENCE: f32 = 2.0;
 /// The velocity is expected to change by this many times its recent change.
-const TREND_PERSISTENCE: f32 = 1.5;
+const TREND_PERSISTENCE: f32 = 0.8;
+/// The velocity will not last, so it is followed for only this share of the time until work lands.
+const LEAD_SHARE: f32 = 0.5;
 /// Velocity says nothing about the far future, so a straggler looks at most this many foresights on.
 const MOST_LEAD: f32 = 4.0;
 /// A look follows a seal that moves its point by at most this share of what is allowed.
@@ -69,7 +71,9 @@ impl Look {
     pub fn take(outlook: &Outlook, last: Option<Look>, out: &mut [f32]) -> Look {
         let Outlook { params, step, sealed_sweeps, most_move, .. } = *outlook;
         let lead = outlook.lead_sweeps - 1.0 + outlook.step_sweeps;
-        let horizon = |lead: f32| lead.max(0.0).min(MOST_LEAD * step.foresight) + step.foresight;
+        let horizon = |lead: f32| {
+            (LEAD_SHARE * lead).max(0.0).min(MOST_LEAD * step.foresight) + step.foresight
+        };
         let coast = horizon(lead);
         spread::write(out, |at, out| {
             let points = coasted(&params.weights[at.clone()], &params.velocity[at], coast);

@@ -11,6 +11,8 @@ const BINS_PER_OCTAVE: f32 = 4.0;
 /// The bins cover 2⁻⁴⁰ to 2²⁴, which bounds a survey's size.
 const LOWEST_OCTAVE: f32 = -40.0;
 const MAX_STATIONS: u32 = 1 << 24;
+/// A station makes up for much of what happens during its own step, so this share of it is lag.
+const STEP_SHARE: f32 = 0.5;
 
 /// One station's measurements. Zero means not known yet.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -131,7 +133,7 @@ impl Survey {
     }
 
     pub(crate) fn typical_lag_s(&self) -> f32 {
-        self.loop_s.mean_of(identity) + self.step_s.mean_of(identity)
+        self.loop_s.mean_of(identity) + STEP_SHARE * self.step_s.mean_of(identity)
     }
 
     /// A station sends one update a sweep, or one a step if that takes longer.

@@ -27,7 +27,7 @@ const TURNOUT_SWEEPS: f32 = 8.0;
 /// Above this turnout the rate is shared out.
 const CROWDED_TURNOUT: f32 = 1.3;
 /// The velocity's trend is taken over this many lags, if a lag is more than this many sweeps.
-const TREND_LAGS: f32 = 0.15;
+const TREND_LAGS: f32 = 0.12;
 const TREND_FROM: f32 = 3.0;
 /// However faint the gradients get, the reach per lag stays within this many times the user's rate.
 const MOST_REACH: f32 = 150.0;
@@ -41,6 +41,8 @@ const ADAM_EPSILON: f32 = 1e-8;
 const DECAY: f32 = 4.3e-05;
 const DECAY_ROWS: f32 = 32_768.0;
 const DECAY_POWER: f32 = 0.6;
+/// A young model has nothing to overfit, so the penalty is phased in over this many lags.
+const DECAY_AGE: f32 = 120.0;
 /// Skewed gradients only cancel if none is shortened, so the clip is far above the usual norm.
 const CLIP_NORMS: f32 = 4.0;
 /// The grid, against the root mean square of a station's update.
@@ -72,29 +74,29 @@ struct Recipe {
 }
 
 const RELAYED: Recipe = Recipe {
-    speed: 0.2,
-    warm_up: 5.6,
-    prime: 16.0,
-    slowing_power: 1.2,
-    memory: 6.3,
-    memory_power: 0.6,
-    foresight: 0.65,
-    foresight_of_memory: 0.09,
+    speed: 0.19,
+    warm_up: 6.0,
+    prime: 20.0,
+    slowing_power: 1.0,
+    memory: 4.4,
+    memory_power: 0.75,
+    foresight: 1.4,
+    foresight_of_memory: 0.11,
     response: 0.7,
-    refresh: 0.23,
+    refresh: 0.3,
 };
 
 const LOCKSTEP: Recipe = Recipe {
     speed: 0.18,
-    warm_up: 4.3,
-    prime: 16.0,
-    slowing_power: 0.86,
+    warm_up: 3.7,
+    prime: 21.0,
+    slowing_power: 0.55,
     memory: 3.3,
-    memory_power: 1.0,
-    foresight: 0.09,
-    foresight_of_memory: 0.02,
+    memory_power: 0.54,
+    foresight: 0.05,
+    foresight_of_memory: 0.024,
     response: 1.0,
-    refresh: 0.08,
+    refresh: 0.06,
 };
 
 /// Tuning for synchronous training, as multiples of what suits it best in general.
@@ -290,7 +292,7 @@ pub fn step(now: &Conditions, previous: &Step, params: &Params, round: Gathered)
         refresh: if update > 0.0 { progress.take_refresh(recipe.refresh) } else { 0.0 },
         foresight: recipe.foresight * lag + recipe.foresight_of_memory * (aim.memory - 1.0),
         trend_momentum: if lag > TREND_FROM { 1.0 - 1.0 / (1.0 + TREND_LAGS * lag) } else { 0.0 },
-        decay_per_input: now.decay_per_input(),
+        decay_per_input: now.decay_per_input() * (progress.age / DECAY_AGE).min(1.0),
         progress,
     }
 }

@@ -34,6 +34,20 @@ Averaging BatchNorm's statistics as if they were weights was considered and not 
 a speed, not a rate, so a variance would wander, and could go negative. Buffers stay with their station,
 and an export has that station's, as DDP's has rank 0's.
 
+What that costs was measured later, on the digits example with BatchNorm for its GroupNorm: 16 skewed shards,
+400 synchronous steps, three seeds.
+
+| the statistics | accuracy, % |
+| --- | --- |
+| one station's: the worst, and the best | 95.1 to 95.4, and 96.8 to 97.2 |
+| the mean of all stations' | 97.0, 97.1, 96.8 |
+| the same, with the spread of the means added to the variance | 97.0, 97.1, 96.8 |
+| recomputed on all of the data | 97.0, 97.1, 96.7 |
+
+So a plain mean is needed, and is enough. `average_buffers` takes it from the stations' files. To take it over
+the tree would need a second kind of round, for a few kilobytes once in a run; that was not built.
+The lab's scorer had used the buffers of a new model, and so gave nonsense for BatchNorm. It now takes the mean.
+
 ## Scripts in the lab
 
 Linking the lab's network and attacks into the wheel would have shipped attack code to every user.

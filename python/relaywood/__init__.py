@@ -11,6 +11,7 @@
 """
 
 from ._founding import found_locally, save
+from ._model import average_buffers
 from ._native import Error, MismatchError
 from ._news import Receipt, Status, UpdateId
 from ._optimizer import Optimizer
@@ -22,6 +23,7 @@ __all__ = [
     "Receipt",
     "Status",
     "UpdateId",
+    "average_buffers",
     "found_locally",
     "save",
 ]

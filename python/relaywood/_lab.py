@@ -10,6 +10,8 @@ Every message is a little-endian u32 that gives its length, and then that many b
 - To a trainer: the weights as f32. It answers with its loss, its number of rows and its gradient.
 - The scorer writes the model to `start`, and sends an empty message. It then answers weights with
   their score, NaN if the script has no `score` function.
+
+Trainers leave their buffers beside the host's socket, and the scorer takes the mean of the latest.
 """
 
 from __future__ import annotations
@@ -24,16 +26,21 @@ import signal
 import socket
 import struct
 import sys
+import time
 from dataclasses import dataclass
+from pathlib import Path
 from typing import NoReturn
 
 import numpy as np
 import torch
 from torch import Tensor
 
-from ._model import Model
+from ._model import Model, average_buffers, save_tensors
 from ._native import Error
 from ._news import Receipt, Status
+
+#: How often a trainer saves its buffers.
+SAVE_S = 1.0
 
 
 @dataclass
@@ -41,6 +48,8 @@ class Connection:
     """This copy's connection to the lab."""
 
     channel: socket.socket
+    #: Where trainers leave their buffers.
+    folder: Path
     #: Where to write the model, if this copy is the scorer.
     start: str | None = None
 
@@ -88,6 +97,10 @@ class Station:
         self._lab = lab
         self._model = model
         self._rows = 0
+        self._buffers = lab.folder / f"{os.environ['RANK']}.buffers"
+        self._saved_s = time.monotonic()
+        if self._buffers.exists():
+            model.restore_buffers(self._buffers)
         lab.send(model.describe().encode())
         lab.receive_weights(model)
 
@@ -99,6 +112,10 @@ class Station:
             parts.append(dense.detach().to("cpu", torch.float32).flatten())
         self._lab.send(torch.cat(parts).numpy().tobytes())
         self._lab.receive_weights(self._model)
+        if time.monotonic() > self._saved_s + SAVE_S:
+            self._saved_s = time.monotonic()
+            if buffers := self._model.buffers():
+                save_tensors(buffers, self._buffers, None)
 
     def set_rows(self, rows: int) -> None:
         self._rows = rows
@@ -130,13 +147,15 @@ def join(lab: Connection, model: Model) -> Station:
     model.module.eval()
     while True:
         lab.receive_weights(model)
+        if files := sorted(lab.folder.glob("*.buffers")):
+            average_buffers(model.module, files)
         with torch.no_grad():
             lab.send(struct.pack("<f", float(score(model.module))))
 
 
-def _run_copy(channel: socket.socket, command: list[str]) -> None:
+def _run_copy(channel: socket.socket, folder: Path, command: list[str]) -> None:
     global connection
-    connection = Connection(channel)
+    connection = Connection(channel, folder)
     briefing = json.loads(connection.receive())
     connection.start = briefing["start"]
     os.environ.update(RANK=str(briefing["rank"]), WORLD_SIZE=str(briefing["stations"]))
@@ -163,5 +182,5 @@ def host(address: str, command: list[str]) -> None:
         if os.fork() == 0:
             listener.close()
             signal.signal(signal.SIGCHLD, signal.SIG_DFL)
-            return _run_copy(channel, command)
+            return _run_copy(channel, Path(address).parent, command)
         channel.close()

@@ -6,6 +6,7 @@ import hashlib
 import json
 import math
 import os
+from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -115,6 +116,26 @@ class Model:
         for name, buffer in self.module.named_buffers():
             if name in saved and saved[name].shape == buffer.shape:
                 buffer.copy_(saved[name])
+
+
+def average_buffers(model: nn.Module, files: Iterable[Location]) -> None:
+    """Gives `model` the mean of several stations' buffers, such as BatchNorm's statistics.
+
+    A file is a station's `buffers.safetensors`, or a model that it exported. Buffers that are not
+    floating-point, such as counters, are left as they are.
+    """
+    entries = model.state_dict(keep_vars=True)
+    buffers = model.named_buffers()
+    ours = {name: b for name, b in buffers if name in entries and b.is_floating_point()}
+    totals = {name: torch.zeros(b.shape, dtype=torch.float64) for name, b in ours.items()}
+    if not (files := list(files)):
+        raise ValueError("there are no files of buffers to average")
+    for path in files:
+        with safetensors.safe_open(path, "pt") as file:
+            for name, total in totals.items():
+                total += file.get_tensor(name)
+    for name, buffer in ours.items():
+        buffer.copy_(totals[name] / len(files))
 
 
 class Weights:

@@ -56,6 +56,12 @@ class Station:
             self._save_buffers()
             self._wait("the run's model", lambda: self._read() or self._read_final())
             self._stations = self.status().stations
+            if self._stations > 1 and any(n.endswith("running_mean") for n in model.buffers()):
+                log.warning(
+                    "BatchNorm's statistics follow this station's data alone. For the final model,"
+                    " give every station's %s to relaywood.average_buffers",
+                    self._buffers.name,
+                )
         except BaseException:
             self.close()
             raise

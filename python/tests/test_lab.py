@@ -42,6 +42,26 @@ def test_an_example_keeps_up_with_ddp_through_a_kill_and_a_partition(command, tm
     assert report["worst_station_accuracy"] >= float(baseline) - 1 > 85
 
 
+NORMALISING = """
+import os, torch, relaywood
+model = torch.nn.BatchNorm1d(1, momentum=1.0)
+score = lambda model: model.running_mean.item()
+optimizer = relaywood.Optimizer(model, torch.optim.SGD(model.parameters(), lr=0.01))
+for x in optimizer.repeat([torch.tensor([[9.0], [11.0]]) + 20 * int(os.environ["RANK"])]):
+    (model(x) - 1).square().mean().backward()
+    optimizer.step()
+"""
+
+
+def test_a_model_is_scored_with_the_mean_of_the_stations_buffers(command, tmp_path):
+    (tmp_path / "norm.py").write_text(NORMALISING)
+    scenario = tmp_path / "norm.toml"
+    scenario.write_text('duration_s = 8\nstations.count = 2\nscript.command = ["norm.py"]')
+    lab(command, scenario, tmp_path / "out")
+    report = json.loads((tmp_path / "out/report.json").read_text())
+    assert report["worst_station_accuracy"] == pytest.approx(20)
+
+
 def test_a_script_that_fails_is_quoted(command, tmp_path):
     (tmp_path / "broken.py").write_text("raise ValueError('no such field')")
     scenario = tmp_path / "broken.toml"

@@ -114,6 +114,8 @@ pub enum Harm {
     SlowSync(Micros),
     /// The station's syncs never end. It runs on, and is restarted afterwards with room to spare.
     FullDisk,
+    /// The station answers pings and votes, and sends no parcel or seal along the tree.
+    Withhold,
     /// The station's clock leaps forward by the fault's span.
     ClockJump,
     /// Some of the station's connections are reset.

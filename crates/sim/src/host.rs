@@ -24,6 +24,7 @@ pub(crate) struct Host {
     pub starts: u32,
     /// Whether, while no process runs, the machine is off the network too.
     pub silent: bool,
+    pub withholds_until: Micros,
 }
 
 /// What does not.
@@ -271,6 +272,10 @@ impl World {
         let Some(&end) = self.process(me).and_then(|process| process.links.get(&link)) else {
             return Ok(());
         };
+        let has_sum = matches!(message, Message::Parcel(_) | Message::Sealed { .. });
+        if has_sum && self.now() < self.hosts[me.index()].withholds_until {
+            return Ok(());
+        }
         self.tamper(me, link, &mut message)?;
         let encoded = message.encode();
         if self.scenario.as_bytes {

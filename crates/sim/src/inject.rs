@@ -10,7 +10,8 @@ use crate::network::Barrier;
 use crate::{Fault, Happening, Harm, Loss, Target, World};
 
 impl World {
-    pub(crate) fn inject(&mut self, fault: Fault) -> Checked {
+    /// Begins a fault now.
+    pub fn inject(&mut self, fault: Fault) -> Checked {
         if let Target::Next(_) = fault.target {
             self.ambushes.push(fault);
             return Ok(());
@@ -110,6 +111,7 @@ impl World {
         match fault.harm {
             Harm::Crash { loss, silent } => return self.crash(id, loss, silent, until),
             Harm::Pause => process.paused_until = process.paused_until.max(until),
+            Harm::Withhold => host.withholds_until = until,
             Harm::SlowLink(mbit) => self.network.slow_down(id, mbit, until),
             Harm::SlowDisk => host.disk.stalled_until = until,
             Harm::SlowSync(each) => host.disk.slow = (each, until),

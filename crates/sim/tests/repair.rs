@@ -121,3 +121,24 @@ fn a_station_that_was_long_away_does_not_replay_all_that_it_missed() {
     let behind = statuses[&StationId(0)].round.since(statuses[&away].round);
     assert!(statuses[&away].whole && behind <= 2, "{behind} rounds behind");
 }
+
+#[test]
+fn nobody_goes_back_to_a_parent_that_withholds_seals() {
+    for (target, min_diameter) in [(Target::Leader, 0), (Target::Relay, 0), (Target::Relay, 12)] {
+        let mut scenario = Scenario { calm_at: CALM_AT, ..Scenario::quiet(32, 12) };
+        scenario.settings.min_diameter = min_diameter;
+        let mut world = World::new(scenario);
+        world.run_until(FAULT_AT - MS).unwrap();
+        let culprit = world.resolve(&target)[0];
+        let target = Target::Stations(vec![culprit]);
+        world.inject(Fault { at: FAULT_AT, span: CALM_AT, target, harm: Harm::Withhold }).unwrap();
+
+        for at in (FAULT_AT + 2 * SECOND..CALM_AT).step_by(100 * MS as usize) {
+            world.run_until(at).unwrap();
+            let statuses = world.nodes().map(|(_, node)| node.status());
+            // Members of the council have their seals from Raft.
+            let mut starved = statuses.filter(|status| !status.member);
+            assert!(starved.all(|status| status.parent != Some(culprit)), "at {at}");
+        }
+    }
+}

@@ -97,8 +97,8 @@ pub(super) struct Cadence {
     /// From a round's close here to its seal's arrival.
     loops: Recent,
     sealed_at: Micros,
-    /// The offers in a row that have missed their rounds, and when the first did.
-    misses: Option<(u32, Micros)>,
+    /// The offers in a row that have missed their rounds, when the first did, and our depth since.
+    misses: Option<(u32, Micros, usize)>,
 }
 
 impl Cadence {
@@ -290,10 +290,11 @@ impl Node {
         if outcome.sealed || self.chain.is_quarantined(self.me) {
             self.cadence.misses = None;
         } else if outcome.missed {
-            let (count, since) = self.cadence.misses.unwrap_or((0, self.now));
-            self.cadence.misses = Some((count + 1, since));
-            let patience = MISSING_PER_HOP * self.path().0.len() as Micros
-                + micros(2.0 * self.cadence.loop_s());
+            // An ancestor that moves shortens our path, and its cure takes a loop to reach us.
+            let (count, since, hops) = self.cadence.misses.unwrap_or((0, self.now, 0));
+            let hops = hops.max(self.path().0.len());
+            self.cadence.misses = Some((count + 1, since, hops));
+            let patience = MISSING_PER_HOP * hops as Micros + micros(2.0 * self.cadence.loop_s());
             if let Some(parent) =
                 self.uplink.parent().filter(|_| count >= MISSES && self.now - since > patience)
             {

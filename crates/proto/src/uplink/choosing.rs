@@ -30,18 +30,24 @@ impl Uplink {
         let lacks_donor = !situation.whole && (current.is_none() || self.has_outrun_parent(links));
         let may_return = self.may_return(now, situation);
         let trailing_lead = self.trailing_lead(now, situation, links);
+        // A parent that lacks the seals too is about to move, and we might pick the very one that it left.
+        let is_starved = |answer: &Answer| answer.pulse.rooted && answer.lead < 2;
+        let defers = searched < DESPERATE / 2 && self.parents_answer(links).is_some_and(is_starved);
 
         for (place, &Candidate { station, last_resort }) in candidates.iter().enumerate() {
             let Some(answer) = self.usable_answer(now, station, links) else { continue };
             let &Answer { ref pulse, at, lead, lead_before, .. } = answer;
             // One answer is not enough: seals that resume reach some stations a moment before others.
             let lasting_lead = lead.min(lead_before);
+            let is_ahead = lasting_lead >= 2;
             let has_our_fragments = lacks_donor && lead >= 0;
             // With no leader anywhere, newer books still say who has to be asked for one.
             let of_use = pulse.rooted || lead > 0 || has_our_fragments;
+            // A member that hears seals when we do not is worth having now: the leader may be at fault.
+            let is_fed = pulse.rooted && is_ahead;
             // An answer from before the search will not do: whatever hit the parent may have hit it too.
             let available =
-                at >= now - searched && (!last_resort || searched >= DESPERATE && of_use);
+                at >= now - searched && (!last_resort || is_fed || searched >= DESPERATE && of_use);
             let better = current_place.is_none_or(|current| place < current) && !last_resort;
             let is_shunned = self.shunned.get(now, station).is_some();
             let healthy = pulse.rooted && !is_shunned;
@@ -51,7 +57,7 @@ impl Uplink {
                 Some(Trouble::Orphaned) if available => ("it was the best parent in reach", false),
                 Some(Trouble::Silent) if available => ("the parent fell silent", true),
                 Some(Trouble::Faulty(fault)) if available => (fault, true),
-                Some(Trouble::Stalled) if available && lasting_lead >= 2 && is_forgiven => {
+                Some(Trouble::Stalled) if available && is_ahead && is_forgiven && !defers => {
                     ("no seals came", true)
                 }
                 Some(Trouble::Stalled) if available && has_our_fragments => {
@@ -94,9 +100,12 @@ impl Uplink {
     /// only so many free moves, and saves them for trouble.
     fn may_return(&self, now: Micros, situation: &Situation) -> bool {
         let chain = situation.chain;
-        let is_settled =
-            |parent: Parent| now - parent.since > LEAF_STAYS || chain.latest_terms().is_none();
-        chain.roster().is_trusted(self.me) || self.parent.is_some_and(is_settled)
+        let may_leave = |parent: Parent| {
+            now - parent.since > LEAF_STAYS
+                || chain.latest_terms().is_none()
+                || chain.is_quarantined(parent.station)
+        };
+        chain.roster().is_trusted(self.me) || self.parent.is_some_and(may_leave)
     }
 
     /// How far ahead of us a fallback must be to show that our parent is slow. None until the edge

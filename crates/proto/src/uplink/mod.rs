@@ -121,7 +121,7 @@ impl Uplink {
         }
         let trouble = self.trouble(now, situation, links, effects);
         // A parent with no leader above it may need our seals, and cannot attach below its own child.
-        let answer = self.parent.and_then(|parent| links.answer(parent.station));
+        let answer = self.parents_answer(links);
         if trouble == Some(Trouble::Stalled) && answer.is_some_and(Answer::is_stranded) {
             return Some(Move { to: None, reason: "the parent was cut off, and behind us" });
         }
@@ -144,6 +144,10 @@ impl Uplink {
         let chosen = self.choose(now, trouble, &candidates, situation, links)?;
         if let Some(parent) = self.parent.filter(|_| chosen.blames_parent) {
             self.shunned.add(now, parent.station, None);
+            let had_them = self.parents_answer(links).is_some_and(|answer| answer.lead > 2);
+            if trouble == Some(Trouble::Stalled) && had_them {
+                self.shunned.prolong(now, parent.station);
+            }
         }
         Some(Move { to: Some(chosen.station), reason: chosen.reason })
     }

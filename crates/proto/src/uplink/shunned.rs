@@ -7,7 +7,7 @@ use crate::{Micros, SECOND, StationId};
 /// How long a station stays away. It doubles each time that it has to leave the same parent again.
 const FIRST_SPELL: Micros = 5 * SECOND;
 const MAX_DOUBLINGS: u32 = 4;
-const LIAR_SPELL: Micros = 30 * SECOND;
+const LONG_SPELL: Micros = 30 * SECOND;
 /// This long after a spell has ended, the next one is a first spell again.
 const FORGET_AFTER: Micros = 60 * SECOND;
 
@@ -34,10 +34,15 @@ impl Shunned {
         shun.fault = shun.fault.or(fault);
     }
 
-    /// Avoids a station that has sent something wrong. That is no accident, so it is for longer.
+    /// Avoids a station that has sent something wrong.
     pub fn add_liar(&mut self, now: Micros, station: StationId) {
         self.add(now, station, Some("the parent sent something wrong"));
-        self.0.entry(station).and_modify(|shun| shun.until = shun.until.max(now + LIAR_SPELL));
+        self.prolong(now, station);
+    }
+
+    /// Lying and withholding seals are no accidents, so they earn a long spell at once.
+    pub(super) fn prolong(&mut self, now: Micros, station: StationId) {
+        self.0.entry(station).and_modify(|shun| shun.until = shun.until.max(now + LONG_SPELL));
     }
 
     /// The spell that `station` is in now, if any.

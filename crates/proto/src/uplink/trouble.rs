@@ -70,7 +70,10 @@ impl Uplink {
 
     /// Whether our books are newer than the parent's. If so, it cannot give us fragments that match them.
     pub(super) fn has_outrun_parent(&self, links: &Links) -> bool {
-        let answer = self.parent.and_then(|parent| links.answer(parent.station));
-        answer.is_some_and(|answer| answer.lead < 0)
+        self.parents_answer(links).is_some_and(|answer| answer.lead < 0)
+    }
+
+    pub(super) fn parents_answer<'a>(&self, links: &'a Links) -> Option<&'a Answer> {
+        links.answer(self.parent?.station)
     }
 }

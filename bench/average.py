@@ -85,6 +85,7 @@ def work(library: str, folder: str, rank: str, *places: str) -> None:
     for _ in sys.stdin:
         mean = average()
         print("averaged", flush=True)
+        sys.stdin.readline()
         mean.numpy().tofile(path.with_suffix(".mean"))
         print("written", flush=True)
 
@@ -93,6 +94,12 @@ def expect(workers: list[subprocess.Popen], word: str) -> None:
     for worker in workers:
         if worker.stdout.readline().strip() != word:
             sys.exit(f"a worker failed before it said '{word}'")
+
+
+def ask(workers: list[subprocess.Popen], word: str) -> None:
+    for worker in workers:
+        worker.stdin.write("\n")
+    expect(workers, word)
 
 
 def measure(name: str, command: Callable[[str, str], list], args: argparse.Namespace) -> None:
@@ -111,11 +118,9 @@ def measure(name: str, command: Callable[[str, str], list], args: argparse.Names
         for _ in range(1 + args.repeats):
             time.sleep(1)
             start_s = time.monotonic()
-            for worker in workers:
-                worker.stdin.write("\n")
-            expect(workers, "averaged")
+            ask(workers, "averaged")
             times_s.append(time.monotonic() - start_s)
-            expect(workers, "written")
+            ask(workers, "written")
             means = (np.fromfile(path, np.float32) for path in Path(folder).glob("*.mean"))
             errors.append(max(np.linalg.norm(mean - truth) for mean in means))
         for worker in workers:

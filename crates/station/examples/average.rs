@@ -4,18 +4,21 @@
 //! average FOLDER RANK GRID ADDRESS=MBIT...
 //! ```
 //!
-//! For each line on standard input it submits `FOLDER/RANK.f32` as a gradient, and prints a line
-//! once every fragment's round has been applied. It then works the mean out of the sealed velocity,
-//! writes it to `FOLDER/RANK.mean`, and prints another.
+//! At one line on standard input it submits `FOLDER/RANK.f32` as a gradient, and prints a line once
+//! it has read the weights that the mean led to. At the next it works the mean out of the sealed
+//! velocity, writes it to `FOLDER/RANK.mean`, and prints another.
 
 use std::error::Error;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver};
 use std::time::Duration;
 use std::{env, fs, io, thread};
 
-use relaywood_optim::{Params, Step};
-use relaywood_proto::{self as proto, Genesis, Lockstep, Node, Roster, Settings, StationId, Trust};
+use relaywood_optim::Step;
+use relaywood_proto::{
+    self as proto, Event, Genesis, Lockstep, Node, Roster, Round, Settings, StationId, Trust,
+};
 use relaywood_station::{Config, Identity, Station, Trainer, prepare_state};
 
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
@@ -31,7 +34,8 @@ fn main() -> Result<()> {
     let vector: Vec<f32> = bytemuck::pod_collect_to_vec(&fs::read(path.with_extension("f32"))?);
     let mut weights = vec![0.0; vector.len()];
     let genesis = found(places, grid.parse()?, &weights)?;
-    let station = start(genesis, rank.parse()?, &path, &weights)?;
+    let fragments = u64::from(genesis.settings.layout.fragments);
+    let (station, seals) = start(genesis, rank.parse()?, &path, &weights)?;
 
     // The run has no terms until the stations have reported a norm.
     let mut trainer = station.trainer();
@@ -39,29 +43,29 @@ fn main() -> Result<()> {
         thread::sleep(POLL);
     }
     trainer.submit(&vector, 0.0)?;
-    let await_sweep = |trainer: &mut Trainer, weights: &mut [f32], sweep: u64| -> Result<()> {
-        let is_done = |node: &Node| {
-            node.chain().round().0 >= sweep * u64::from(node.chain().layout().fragments)
-        };
+    let mut await_sweep = |trainer: &mut Trainer| -> Result<()> {
         loop {
-            let is_done = station.inspect(is_done)?;
-            trainer.read(weights)?;
-            if is_done {
+            let round = seals.recv()?;
+            // A read would not wait for a busy node.
+            station.inspect(|_| ())?;
+            trainer.read(&mut weights)?;
+            if round.0.is_multiple_of(fragments) {
                 return Ok(());
             }
-            thread::sleep(POLL);
         }
     };
-    await_sweep(&mut trainer, &mut weights, 1)?;
+    await_sweep(&mut trainer)?;
+    let (mut before, mut lines) = (station.inspect(state)?, io::stdin().lines());
     println!("ready");
-    for (sweep, _) in (2..).zip(io::stdin().lines()) {
-        let before = station.inspect(state)?;
+    while lines.next().is_some() {
         trainer.submit(&vector, 0.0)?;
         station.finish_step();
-        await_sweep(&mut trainer, &mut weights, sweep)?;
+        await_sweep(&mut trainer)?;
         println!("averaged");
-        let mean = mean(&before, &station.inspect(state)?);
-        fs::write(path.with_extension("mean"), bytemuck::cast_slice(&mean))?;
+        lines.next();
+        let after = station.inspect(state)?;
+        fs::write(path.with_extension("mean"), bytemuck::cast_slice(&mean(&before, &after)))?;
+        before = after;
         println!("written");
     }
     Ok(())
@@ -95,25 +99,39 @@ fn found(places: &[String], grid: f32, weights: &[f32]) -> Result<Genesis> {
     Ok(Genesis::new("average".to_owned(), settings, roster, weights, |_| true))
 }
 
-fn start(genesis: Genesis, rank: u32, path: &Path, weights: &[f32]) -> Result<Station> {
+/// Also gives the rounds, as they are applied.
+fn start(
+    genesis: Genesis,
+    rank: u32,
+    path: &Path,
+    weights: &[f32],
+) -> Result<(Station, Receiver<Round>)> {
     let (state, record) = (path.with_extension("state"), path.with_extension("record"));
     prepare_state(&state, &genesis, StationId(rank))?;
     let mut config = Config::new(Arc::new(genesis), identity(rank), state, record);
     config.weights = Some(weights.to_vec());
-    Ok(Station::start(config)?)
+    let (sender, seals) = mpsc::channel();
+    config.observer = Some(Box::new(move |event| {
+        if let Event::Applied { seal, .. } = event {
+            sender.send(seal.round).ok();
+        }
+    }));
+    Ok((Station::start(config)?, seals))
 }
 
-/// Each fragment's sealed state and last step. A vector's fragments follow each other in it.
-fn state(node: &Node) -> Vec<(Arc<Params>, Step)> {
+/// Each fragment's velocity and last step. A vector's fragments follow each other in it.
+fn state(node: &Node) -> Vec<(Vec<f32>, Step)> {
     let marks = node.chain().layout().fragment_ids().zip(&node.chain().books().marks);
-    marks.filter_map(|(id, mark)| Some((node.params(id)?.clone(), mark.step))).collect()
+    marks
+        .filter_map(|(id, mark)| Some((node.params(id)?.tensors()[1].to_vec(), mark.step)))
+        .collect()
 }
 
 /// Solves `velocity = momentum × old velocity + rate × mean`.
-fn mean(before: &[(Arc<Params>, Step)], after: &[(Arc<Params>, Step)]) -> Vec<f32> {
+fn mean(before: &[(Vec<f32>, Step)], after: &[(Vec<f32>, Step)]) -> Vec<f32> {
     let mut mean = Vec::new();
     for ((old, _), (new, step)) in before.iter().zip(after) {
-        let velocities = old.tensors()[1].iter().zip(new.tensors()[1]);
+        let velocities = old.iter().zip(new);
         mean.extend(velocities.map(|(old, new)| (new - step.momentum * old) / step.rate));
     }
     mean

@@ -157,11 +157,8 @@ impl Learner {
     /// Turns the sum into integers. What rounding drops goes into the next update.
     fn round(&mut self, sum: &[f32], gain: f32) -> Vec<i32> {
         let mut update = vec![0; sum.len()];
-        let errors = self.rounding_error.chunks_mut(spread::PART_LEN);
-        let parts =
-            update.chunks_mut(spread::PART_LEN).zip(errors).zip(sum.chunks(spread::PART_LEN));
-        spread::each(sum.len(), parts.collect(), |((update, errors), sum)| {
-            round_part(sum, gain, errors, update);
+        spread::write_both(&mut update, &mut self.rounding_error, |at, update, errors| {
+            round_part(&sum[at], gain, errors, update);
         });
         update
     }

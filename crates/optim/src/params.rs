@@ -126,16 +126,14 @@ impl Params {
     /// The state after a round whose mean update is `sum × unit`. An empty `sum` stands for zeros.
     pub fn stepped(&self, step: &Step, sum: &[i32], unit: f32) -> Self {
         let (len, momentum, gain) = (self.weights.len(), step.momentum, step.rate * unit);
-        let velocity = spread::make(len, |at, part| {
-            part.iter_mut()
-                .zip(&self.velocity[at.clone()])
-                .for_each(|(new, v)| *new = flush(momentum * v));
-            let sum = sum.get(at).unwrap_or_default();
-            part.iter_mut().zip(sum).for_each(|(v, &s)| *v += gain * s as f32);
-        });
-        let weights = spread::make(len, |at, part| {
-            let pairs = self.weights[at.clone()].iter().zip(&velocity[at]);
-            part.iter_mut().zip(pairs).for_each(|(new, (w, v))| *new = w - v);
+        let (mut weights, mut velocity) = (vec![0.0; len], vec![0.0; len]);
+        spread::write_both(&mut weights, &mut velocity, |at, weights, velocity| {
+            let old = &self.velocity[at.clone()];
+            velocity.iter_mut().zip(old).for_each(|(new, v)| *new = flush(momentum * v));
+            let sum = sum.get(at.clone()).unwrap_or_default();
+            velocity.iter_mut().zip(sum).for_each(|(v, &s)| *v += gain * s as f32);
+            let pairs = self.weights[at].iter().zip(velocity);
+            weights.iter_mut().zip(pairs).for_each(|(new, (w, v))| *new = w - *v);
         });
         let due = step.refresh > 0.0 && sum.len() == velocity.len();
         let refreshed = due.then(|| self.whitener.refreshed(sum, step.refresh)).flatten();

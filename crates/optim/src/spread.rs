@@ -49,6 +49,16 @@ pub fn write<T: Send, R: Send>(
     each(len, parts, |(index, part)| work(place(index, part.len()), part))
 }
 
+/// [`write`], for two vectors of one length.
+pub fn write_both<A: Send, B: Send>(
+    a: &mut [A],
+    b: &mut [B],
+    work: impl Fn(Range<usize>, &mut [A], &mut [B]) + Sync,
+) {
+    let (len, parts) = (a.len(), a.chunks_mut(PART_LEN).zip(b.chunks_mut(PART_LEN)));
+    each(len, parts.enumerate().collect(), |(index, (a, b))| work(place(index, a.len()), a, b));
+}
+
 /// The vector whose parts `fill` writes. They start as zeros.
 pub fn make<T: Clone + Default + Send>(
     len: usize,

@@ -26,6 +26,8 @@ const MAX_WEIGHTED: usize = 16;
 pub(crate) const MAX_OFFERED: usize = 64;
 /// The log is rewritten once it holds this much that is settled, and more of that than of the rest.
 const SLACK_BYTES: usize = 2 << 20;
+/// A long fragment's log gets this much for each value, or it would be rewritten every few rounds.
+const SLACK_PER_VALUE: usize = 16;
 /// A settled update counts for at least this much, as every restart has to go through them all.
 const LEAST_SETTLED_BYTES: usize = SLACK_BYTES / 128;
 
@@ -167,7 +169,7 @@ impl Outbox {
         ready.peek()?;
 
         let cap = terms.cap_steps(chain.roster().size());
-        let (len, mut total, mut packed) = (layout.len(fragment), None, None);
+        let (len, mut total, mut as_logged) = (layout.len(fragment), None, None);
         let (mut manifest, mut tried) = (Vec::new(), 0);
         for (update, state) in ready.take(MAX_OFFERED) {
             if !chain.has_room_for(update.id, &manifest) {
@@ -195,7 +197,8 @@ impl Outbox {
                     break;
                 }
                 let is_as_logged = total.is_none() && terms.factor(update, verdict) == 1.0;
-                (total, packed) = (Some(with), is_as_logged.then(|| update.values.clone()));
+                (total, as_logged) =
+                    (Some(with), is_as_logged.then(|| (update.values.clone(), update.checksum)));
             }
             *state = State::Offered(round, verdict);
             manifest.push(Entry { id: update.id, verdict });
@@ -203,7 +206,9 @@ impl Outbox {
         manifest.first()?;
         manifest.sort();
         let vector = Arc::new(total.unwrap_or_else(|| Vector::zeros(len)));
-        let sum = Sum { manifest: manifest.into(), checksum: vector.checksum(), vector, packed };
+        let (packed, checksum) = as_logged.unzip();
+        let checksum = checksum.unwrap_or_else(|| vector.checksum());
+        let sum = Sum { manifest: manifest.into(), vector, checksum, packed };
         effects.event(Event::Offered {
             round,
             manifest: sum.manifest.clone(),
@@ -237,7 +242,8 @@ impl Outbox {
             self.settled_bytes += size(update).max(LEAST_SETTLED_BYTES);
             false
         });
-        if self.settled_bytes > SLACK_BYTES.max(self.waiting_bytes) {
+        let slack_bytes = SLACK_BYTES.max(SLACK_PER_VALUE * chain.layout().len(FragmentId(0)));
+        if self.settled_bytes > slack_bytes.max(self.waiting_bytes) {
             self.settled_bytes = 0;
             let record =
                 |(update, _): &(Update, State)| encode(&Record::Update(update.clone())).into();

@@ -2,6 +2,7 @@
 
 mod hostile;
 mod pace;
+mod priority;
 
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
@@ -32,6 +33,7 @@ pub fn run_station(me: usize) -> Result<()> {
     let lab = UnixStream::from(std::io::stdin().as_fd().try_clone_to_owned()?);
     let briefing: Briefing = receive(&lab).context("only `relaywood lab run` starts stations")?;
     ensure!(std::os::unix::process::parent_id() == briefing.lab_pid, "the lab has gone");
+    priority::claim_share(&briefing.genesis, StationId(me as u32));
 
     let panel = Arc::new(Panel::open(&briefing.folder.panel(), briefing.steps_per_s.len())?);
     let (sealed, seals) = sync_channel(1);

@@ -25,6 +25,8 @@ pub struct Cost {
     pub longest_delivery: Micros,
     /// The same, counting the stations that were struck among the receivers.
     pub longest_to_victim: Micros,
+    /// The longest round, during the fault or its aftermath.
+    pub longest_round: Micros,
 }
 
 #[derive(Default)]
@@ -56,12 +58,15 @@ impl Cost {
         let deliveries = seen.deliveries(world.record(), (from, until), &bystanders);
         let to_all = seen.deliveries(world.record(), (from, until), &everyone);
         let silences = bystanders.iter().map(|id| seen.silence(*id, (from, until)));
+        let since_fault = world.record().seals.iter().filter(|sealed| sealed.at >= from);
+        let periods = since_fault.map(|sealed| Micros::from(sealed.seal.period_us));
         let cost = Cost {
             new_leader: seen.elected_at.map(|at| at - from),
             silence: silences.max().unwrap_or(0),
             delivery_p99: deliveries.get(deliveries.len() * 99 / 100).copied().unwrap_or(0),
             longest_delivery: deliveries.last().copied().unwrap_or(0),
             longest_to_victim: to_all.last().copied().unwrap_or(0),
+            longest_round: periods.max().unwrap_or(0),
         };
         world.run().map(|_| cost)
     }

@@ -1,6 +1,6 @@
-//! What a fault at the centre costs everyone, in virtual time.
+//! What a fault costs everyone, in virtual time.
 //!
-//! `cargo run --release -p relaywood-sim --example leader_faults [WORD]` prints one row for each fault
+//! `cargo run --release -p relaywood-sim --example fault_costs [WORD]` prints one row for each fault
 //! whose name holds the word. Each figure is the median and the worst of the seeds, in milliseconds.
 
 use rand::{Rng, SeedableRng, rngs::SmallRng};
@@ -30,6 +30,13 @@ fn faults() -> Vec<(&'static str, Target, Harm)> {
         ("leader's link at 0.5 Mbit/s", Target::Leader, Harm::SlowLink(0.5)),
         ("leader's link at 0.25 Mbit/s", Target::Leader, Harm::SlowLink(0.25)),
         ("member's link at 0.25 Mbit/s", Target::Follower, Harm::SlowLink(0.25)),
+        ("relay paused", Target::Relay, Harm::Pause),
+        ("relay's link at 0.5 Mbit/s", Target::Relay, Harm::SlowLink(0.5)),
+        ("relay's link at 0.1 Mbit/s", Target::Relay, Harm::SlowLink(0.1)),
+        ("any link at 0.25 Mbit/s", Target::Random(1), Harm::SlowLink(0.25)),
+        ("a region's links at 0.25 Mbit/s", Target::Region, Harm::SlowLink(0.25)),
+        ("all links at 1 Mbit/s", Target::All, Harm::SlowLink(1.0)),
+        ("a region cut off", Target::Region, cut(true, true)),
     ]
 }
 
@@ -47,7 +54,7 @@ fn cluster(seed: u64) -> Scenario {
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let word = std::env::args().nth(1).unwrap_or_default();
-    println!("| fault | new leader | silence | delivery p99 | longest | with the victim |");
+    println!("| fault | new leader | silence | delivery p99 | longest | with the victim | longest round |");
     for (name, target, harm) in faults().into_iter().filter(|fault| fault.0.contains(&word)) {
         let cost = |seed: u64| {
             // Each seed strikes at another point between two heartbeats.
@@ -55,12 +62,13 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             Cost::of(cluster(seed), Fault { at, span: SPAN, target: target.clone(), harm })
         };
         let costs = (1..=SEEDS).map(cost).collect::<Result<Vec<_>, _>>()?;
-        let columns: [fn(&Cost) -> Option<Micros>; 5] = [
+        let columns: [fn(&Cost) -> Option<Micros>; 6] = [
             |cost| cost.new_leader,
             |cost| Some(cost.silence),
             |cost| Some(cost.delivery_p99),
             |cost| Some(cost.longest_delivery),
             |cost| Some(cost.longest_to_victim),
+            |cost| Some(cost.longest_round),
         ];
         let cells = columns.map(|column| summary(costs.iter().filter_map(column).collect()));
         println!("| {name} | {} |", cells.join(" | "));

@@ -31,6 +31,7 @@ mod io;
 mod layout;
 mod ledger;
 mod links;
+mod loop_gauge;
 mod manifest;
 mod message;
 mod node;

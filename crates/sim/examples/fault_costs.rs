@@ -54,7 +54,9 @@ fn cluster(seed: u64) -> Scenario {
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let word = std::env::args().nth(1).unwrap_or_default();
-    println!("| fault | new leader | silence | delivery p99 | longest | with the victim | longest round |");
+    println!(
+        "| fault | new leader | silence | delivery p99 | longest | with the victim | longest round |"
+    );
     for (name, target, harm) in faults().into_iter().filter(|fault| fault.0.contains(&word)) {
         let cost = |seed: u64| {
             // Each seed strikes at another point between two heartbeats.

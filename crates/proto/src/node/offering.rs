@@ -3,6 +3,7 @@
 use super::Node;
 use crate::effects::Effects;
 use crate::ids::{micros, seconds};
+use crate::loop_gauge::LoopGauge;
 use crate::relay::Source;
 use crate::schedule::Recent;
 use crate::{
@@ -94,9 +95,7 @@ pub(super) struct Cadence {
     logging: Option<(Ticket, Micros)>,
     logging_times: Recent,
     margin: Micros,
-    /// From a round's close here to its seal's arrival.
-    loops: Recent,
-    sealed_at: Micros,
+    loop_gauge: LoopGauge,
     /// The offers in a row that have missed their rounds, when the first did, and our depth since.
     misses: Option<(u32, Micros, usize)>,
 }
@@ -111,8 +110,7 @@ impl Cadence {
             logging: None,
             logging_times: Recent::default(),
             margin: 2 * MS + layout.busy_time(),
-            loops: Recent::default(),
-            sealed_at: now,
+            loop_gauge: LoopGauge::default(),
             misses: None,
         }
     }
@@ -130,7 +128,7 @@ impl Cadence {
 
     /// From a cut to its seal's arrival, or zero if that is not known yet.
     pub fn loop_s(&self) -> f32 {
-        self.loops.lately().map_or(0.0, |span| seconds(span.max(0) + self.lead()))
+        self.loop_gauge.get().map_or(0.0, |span| seconds(span + self.lead()))
     }
 
     pub fn just_closed(&self, now: Micros) -> bool {
@@ -278,12 +276,13 @@ impl Node {
     pub(super) fn settle_offers(&mut self, manifest: &[Entry]) {
         let on_schedule = self.fence.has_caught_up(&self.chain) && !self.is_in_lockstep();
         if let Some(schedule) = self.schedule().filter(|_| on_schedule) {
-            // Seals that come faster than they were made are a catch-up, and say nothing of the loop.
+            // The rounds since this one were not all as long as the present ones may be. Taking them to
+            // be would lengthen the loop, and that would lengthen the rounds again.
             let made = self.chain.head().map_or(0, |seal| Micros::from(seal.period_us));
-            let gap = self.now - std::mem::replace(&mut self.cadence.sealed_at, self.now);
-            if gap >= made.min(schedule.period) * 3 / 5 {
-                self.cadence.loops.push(self.now, self.now - schedule.close(self.chain.round()));
-            }
+            let trailing = schedule.first_open(self.now).since(self.chain.round() + 1);
+            let stretch = (schedule.period - made).max(0) * trailing as Micros;
+            let span = self.now - schedule.close(self.chain.round()) - stretch;
+            self.cadence.loop_gauge.note(self.now, span, trailing);
         }
         let outcome = self.outbox.settle(&self.chain, manifest, &mut self.effects);
         // In quarantine, no other parent would do better.

@@ -134,7 +134,13 @@ impl Child {
     }
 
     /// The next thing that the child lacks. Fragments wait until it has the seals and the link is idle.
-    fn catch_up(&mut self, chain: &Chain, replica: &Replica, idle: bool) -> Option<Message> {
+    fn catch_up(
+        &mut self,
+        now: Micros,
+        chain: &Chain,
+        replica: &Replica,
+        idle: bool,
+    ) -> Option<Message> {
         let (edge, layout) = (self.edge, chain.layout());
         if self.next <= chain.round() {
             let Some(sealed) = replica.recall(self.next) else {
@@ -142,7 +148,7 @@ impl Child {
                 (self.next, self.needy) = (seal.round + 1, true);
                 return Some(Message::Books { edge, seal, books });
             };
-            return Some(self.next_seal(chain, sealed, || Remainder::Whole(sealed.packed())));
+            return Some(self.next_seal(now, chain, sealed, || Remainder::Whole(sealed.packed())));
         }
         if !idle || self.next != chain.round() + 1 {
             return None;
@@ -157,11 +163,12 @@ impl Child {
             self.behind.insert(fragment, Some(sealed.seal.round));
         }
         let remainder = Remainder::Whole(sealed.packed());
-        Some(Message::Sealed { edge, seal: sealed.seal.clone(), remainder })
+        Some(Message::Sealed { edge, sent_at: now, seal: sealed.seal.clone(), remainder })
     }
 
     fn next_seal(
         &mut self,
+        now: Micros,
         chain: &Chain,
         sealed: &Sealed,
         remainder: impl FnOnce() -> Remainder,
@@ -169,7 +176,7 @@ impl Child {
         let of_no_use = self.behind.contains_key(&chain.layout().fragment_of(self.next));
         self.next = self.next + 1;
         let remainder = if of_no_use { Remainder::Withheld } else { remainder() };
-        Message::Sealed { edge: self.edge, seal: sealed.seal.clone(), remainder }
+        Message::Sealed { edge: self.edge, sent_at: now, seal: sealed.seal.clone(), remainder }
     }
 }
 
@@ -205,7 +212,12 @@ impl Children {
 
     /// Looks at the children's links. Returns how many have sums waiting, by our count or their own,
     /// though the child is talking to us, and how many children there are.
-    pub fn note_backlogs(&mut self, now: Micros, effects: &Effects) -> (usize, usize) {
+    pub fn note_backlogs(
+        &mut self,
+        now: Micros,
+        period: Micros,
+        effects: &Effects,
+    ) -> (usize, usize) {
         let (mut waiting, mut children) = (0, 0);
         for (id, guest) in &mut self.guests {
             let Some(child) = guest.child.as_mut().filter(|child| child.in_step) else { continue };
@@ -215,7 +227,7 @@ impl Children {
             child.queued_at =
                 queued.then_some(now).or(child.queued_at.filter(|at| now - at < SPARED));
             waiting += usize::from(
-                (queued || child.report.needs_period > 0) && now - guest.heard_at < 3 * BEAT,
+                (queued || child.report.link_need > period) && now - guest.heard_at < 3 * BEAT,
             );
             children += 1;
         }
@@ -242,6 +254,7 @@ impl Children {
     /// taken it to those for which `by_raft` holds.
     pub fn pass_on(
         &mut self,
+        now: Micros,
         chain: &Chain,
         (sealed, sum): (&Sealed, &Arc<Vector>),
         open: Option<&Open>,
@@ -260,7 +273,7 @@ impl Children {
                     Some((inward, rest)) => Remainder::Beyond { inward, rest: rest.pack() },
                     None => Remainder::Whole(sealed.packed()),
                 };
-                effects.send(Link::In(id), child.next_seal(chain, sealed, remainder));
+                effects.send(Link::In(id), child.next_seal(now, chain, sealed, remainder));
             }
         }
     }
@@ -285,7 +298,7 @@ impl Children {
             let link = Link::In(id);
             while effects.backlog(link) < MAX_BACKLOG {
                 let idle = effects.backlog(link) == 0;
-                let Some(message) = child.catch_up(chain, replica, idle) else { break };
+                let Some(message) = child.catch_up(now, chain, replica, idle) else { break };
                 effects.send(link, message);
             }
         }

@@ -30,6 +30,7 @@ mod ids;
 mod io;
 mod layout;
 mod ledger;
+mod link_gauge;
 mod links;
 mod loop_gauge;
 mod manifest;

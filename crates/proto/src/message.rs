@@ -53,6 +53,8 @@ pub enum Message {
     Sealed {
         /// The edge.
         edge: EdgeId,
+        /// The parent's clock, from which the child learns how fast its link is.
+        sent_at: Micros,
         /// The seal.
         seal: Arc<Seal>,
         /// The sum, or part of it.
@@ -159,8 +161,8 @@ pub struct Report {
     pub spoiled: bool,
     /// Stations that keep breaking the rules.
     pub accused: Vec<StationId>,
-    /// The length of round that the slowest link has been measured to need, if it is not keeping up.
-    pub needs_period: Micros,
+    /// How much of each round the slowest link has been measured to need.
+    pub link_need: Micros,
     /// The time that each station's pings to its parent spend in queues, added up.
     pub queueing: Micros,
     /// Whether any station in it has an update that waits for its verdict.
@@ -170,6 +172,8 @@ pub struct Report {
 /// A station's account of itself, for a station that is or might become its child.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Pulse {
+    /// The sender's clock.
+    pub sent_at: Micros,
     /// The ping's `sent_at`, or none if the pulse was not asked for.
     pub echo: Option<Micros>,
     /// The edge that the sender has with the receiver.
@@ -178,6 +182,8 @@ pub struct Pulse {
     pub round: Round,
     /// Whether it has the whole model and takes children.
     pub serving: bool,
+    /// Whether it has found its own link too slow for relaying.
+    pub resting: bool,
     /// Its ancestors and then itself, from as near the centre as it knows.
     pub path: Vec<StationId>,
     /// Whether the path starts at the leader.
@@ -202,7 +208,7 @@ impl Report {
         self.queueing = self.queueing.saturating_add(other.queueing);
         self.waiting |= other.waiting;
         self.spoiled |= other.spoiled;
-        self.needs_period = self.needs_period.max(other.needs_period);
+        self.link_need = self.link_need.max(other.link_need);
         unite(&mut self.deserted, &other.deserted);
         unite(&mut self.adopted, &other.adopted);
         unite(&mut self.accused, &other.accused);
@@ -257,14 +263,18 @@ impl Message {
                     && ping.as_child.as_ref().is_none_or(|(_, report)| report.is_sane())
             }
             Message::Pulse(pulse) => {
-                pulse.echo.is_none_or(time)
+                time(pulse.sent_at)
+                    && pulse.echo.is_none_or(time)
                     && pulse.round.0 < MAX_NUMBER
                     && (1..=MAX_DEPTH).contains(&pulse.path.len())
                     && pulse.horizon.is_none_or(|(_, age)| age >= 0 && time(age))
                     && pulse.schedule.is_none_or(|s| time(s.at) && s.is_sane())
             }
             Message::Census(census) => census.is_sane(),
-            Message::Parcel(parcel) => time(parcel.sent_at),
+            Message::Council(message) => message.load().is_none_or(|(sent_at, _)| time(sent_at)),
+            Message::Parcel(Parcel { sent_at, .. }) | Message::Sealed { sent_at, .. } => {
+                time(*sent_at)
+            }
             _ => true,
         }
     }

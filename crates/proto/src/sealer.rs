@@ -32,6 +32,8 @@ const MIN_PERIOD: Micros = 20 * MS;
 const LINK_SHARE: f32 = 2.0 / 3.0;
 /// A large model's rounds are long and even, so they need less room for bursts.
 const LARGE_LINK_SHARE: f32 = 0.75;
+/// A link that needs more than this share of a round is failing to keep up.
+const FULL_LINK: f32 = 0.9;
 /// Rounds shorter than this share of the loop would add traffic, and hardly shorten the loop.
 const ROUNDS_PER_LOOP: Micros = 24;
 
@@ -378,10 +380,11 @@ impl Sealer {
         // If pings queue all over the tree, the relays are short of time, and have more with fewer rounds.
         let for_relays =
             4 * (desk.report.queueing / Micros::from(desk.report.reach.max(1))).min(SECOND);
-        let chosen = desk
-            .report
-            .needs_period
-            .max(for_relays)
+        // The roster's speeds hold until some link turns out unable to keep up with them.
+        let need = desk.report.link_need.min(MAX_PERIOD) as f32;
+        let for_slow_link = if need > FULL_LINK * chosen as f32 { need / share } else { 0.0 };
+        let chosen = for_relays
+            .max(for_slow_link as Micros)
             .clamp(chosen, chosen.saturating_mul(MAX_STRETCH));
         settings.round_ms.map_or(chosen, |ms| Micros::from(ms) * MS).clamp(MS, MAX_PERIOD)
     }

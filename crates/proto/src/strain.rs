@@ -3,19 +3,19 @@
 //! If the link cannot bring one sum a round, the station would fall behind for ever, so it asks the
 //! leader for longer rounds. If it cannot take the sums to the children, the station lets them go.
 
-use crate::{Layout, MS, Micros, Round, SECOND};
+use crate::link_gauge::LinkGauge;
+use crate::{Layout, MS, Micros, SECOND};
 
-/// How long a request for longer rounds stands. Then the link is tried at the usual pace again.
-const HOLD: Micros = 10 * SECOND;
+/// A seal that comes this late may only have met a busy processor.
+const NOISE: Micros = 50 * MS;
 /// How long a choked relay takes no children. It doubles if that recurs.
 const REST: Micros = 15 * SECOND;
 
-/// A moment at which seals were queueing on the way here.
-#[derive(Clone, Copy)]
-struct Queue {
-    since: Micros,
-    ours: Round,
-    parents: Round,
+/// How a seal came from the parent.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Route {
+    Tree,
+    Raft,
 }
 
 #[derive(Default)]
@@ -23,10 +23,10 @@ pub(crate) struct Strain {
     /// Where the links set the pace, queues are usual and fast links are few. A relay that rested would
     /// pass its children to a slower one, which would rest in turn, and the tree would fall apart.
     never_rests: bool,
-    queue: Option<Queue>,
-    pulse_at: Micros,
-    /// The length of round that the link needs, and until when to say so.
-    need: Option<(Micros, Micros)>,
+    pub gauge: LinkGauge,
+    /// How often the station has had to jump to newer books since it was last in step, and the length of
+    /// a round at the last jump.
+    jumps: (u32, Micros),
     choked_since: Option<Micros>,
     rests: u32,
     resting_until: Option<Micros>,
@@ -37,38 +37,39 @@ impl Strain {
         Strain { never_rests: layout.fragments > 1, ..Strain::default() }
     }
 
-    /// A pulse overtakes the seals that wait for the link, so it shows how many do. While some always
-    /// do, they arrive as fast as the link can bring them.
-    pub fn note_pulse(&mut self, now: Micros, parents: Round, ours: Round, period: Micros) {
-        // A link on which nothing moved for a while was cut, not slow.
-        let was_cut = now - std::mem::replace(&mut self.pulse_at, now) > SECOND;
-        if was_cut || parents.since(ours) < 2 {
-            self.queue = None;
-            return;
-        }
-        let queue = *self.queue.get_or_insert(Queue { since: now, ours, parents });
-        let (arrived, sealed) = (ours.since(queue.ours), parents.since(queue.parents));
-        if arrived >= 2 && now - queue.since >= 400 * MS {
-            // A queue that grows needs longer rounds, and so does a long one that hardly shrinks.
-            if sealed > arrived || parents.since(ours) >= 4 {
-                let pace = (now - queue.since) / arrived as Micros;
-                self.need = Some(((pace * 3 / 2).min(3 * period), now + HOLD));
-                if 3 * pace > 2 * period {
-                    self.rest(now);
-                }
-            }
-            self.queue = Some(Queue { since: now, ours, parents });
+    /// Decides whether to rest, after a seal that the plan's slowest link would have brought in `planned`.
+    pub fn review(
+        &mut self,
+        now: Micros,
+        route: Route,
+        (planned, period): (Micros, Micros),
+        childless: bool,
+    ) {
+        let time = self.gauge.seal_time();
+        let falls_behind = self.gauge.is_queueing() && time > period;
+        // Longer rounds hide the trouble, but a station with such a link should take on no children.
+        let is_slow = childless && time > (2 * planned).max(period / 4).max(NOISE);
+        // Entries may be slow because the leader's link is, and then the members must stay fit to lead.
+        if (falls_behind || is_slow) && (route == Route::Tree || self.is_resting(now)) {
+            self.rest(now);
         }
     }
 
-    /// What was measured may have been the old parent's link.
-    pub fn forget_parent(&mut self) {
-        (self.queue, self.need) = (None, None);
+    /// How much of each round the link needs. It needs more while it has a queue to clear.
+    pub fn need(&self) -> Micros {
+        let time = self.gauge.seal_time();
+        let measured = if self.gauge.is_queueing() { time * 3 / 2 } else { time };
+        // A second jump means that the parent forgot the seals that followed the model, before the model
+        // had arrived. That would go on for ever.
+        measured.max(if self.jumps.0 > 1 { 3 * self.jumps.1 } else { 0 })
     }
 
-    /// The length of round that this station needs, or zero.
-    pub fn need(&self, now: Micros) -> Micros {
-        self.need.filter(|(_, until)| now < *until).map_or(0, |(period, _)| period)
+    pub fn note_jump(&mut self, period: Micros) {
+        self.jumps = (self.jumps.0.saturating_add(1), period);
+    }
+
+    pub fn note_in_step(&mut self) {
+        self.jumps.0 = 0;
     }
 
     /// When sums wait for most of the children at once, the slow link is ours and not theirs.
@@ -96,26 +97,5 @@ impl Strain {
     /// Whether this station should neither relay nor lead for now.
     pub fn is_resting(&self, now: Micros) -> bool {
         !self.never_rests && self.resting_until.is_some_and(|until| now < until)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// The need after a second of pulses, with a seal made every 100 ms and one arriving every `pace`.
-    fn need_at(pace: Micros, head_start: u64) -> Micros {
-        let mut strain = Strain::default();
-        for beat in 0..=10 {
-            let (now, parents) = (beat as Micros * 100 * MS, Round(head_start + beat));
-            strain.note_pulse(now, parents, parents.min(Round((now / pace) as u64)), 100 * MS);
-        }
-        strain.need(SECOND)
-    }
-
-    #[test]
-    fn a_growing_queue_asks_for_longer_rounds_and_a_quick_catch_up_does_not() {
-        assert_eq!(need_at(200 * MS, 2), 300 * MS);
-        assert!(need_at(50 * MS, 30) < 100 * MS);
     }
 }

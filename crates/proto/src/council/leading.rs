@@ -7,7 +7,7 @@ use raft::{ProgressState, SnapshotStatus, StateRole};
 use super::handover::Pace;
 use super::seats::{Move, Watch};
 use super::wire::{Body, Position, Purpose, raft_id};
-use super::{Council, send};
+use super::{Circumstances, Council, send};
 use crate::effects::Effects;
 use crate::sealer::Proposal;
 use crate::{Amendment, Chain, Link, Micros, SECOND, Settings, StationId, encode};
@@ -133,7 +133,7 @@ impl Council {
     pub(super) fn advance_office(
         &mut self,
         now: Micros,
-        (relying, timeout): (&[StationId], Micros),
+        (around, timeout): (&Circumstances, Micros),
         effects: &mut Effects,
     ) {
         let term = self.leading_term();
@@ -160,11 +160,14 @@ impl Council {
         }
         for member in self.raft.store().applied.members() {
             let queued = (SLOW_BACKLOG..u32::MAX).contains(&effects.backlog(Link::Out(member)));
-            if !queued || relying.contains(&member) {
+            if !queued || around.relying.contains(&member) {
                 office.queued_since.remove(&member);
             } else if now - *office.queued_since.entry(member).or_insert(now) > timeout {
                 office.spared.insert(member, SPARED_REVIEWS);
             }
+        }
+        if 2 * around.others_resting.len() + 1 < around.seats.len() {
+            office.spared.extend(around.others_resting.iter().map(|id| (*id, SPARED_REVIEWS)));
         }
         // Whoever made up the majority without them has stopped, so everyone is needed.
         if now - office.awaited.1 > timeout {

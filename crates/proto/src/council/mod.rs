@@ -57,6 +57,8 @@ pub(crate) struct Circumstances<'a> {
     pub round_trip: Micros,
     /// On the leader, the members that get their seals from Raft alone, and not along the tree too.
     pub relying: &'a [StationId],
+    /// The other members that have found their links too slow.
+    pub others_resting: &'a [StationId],
     /// Whether our link has proved too slow for a leader.
     pub resting: bool,
 }
@@ -253,7 +255,7 @@ impl Council {
         self.advance_rejoin(now, around, timeout, effects);
         self.tick(now, around, timeout, effects);
         self.advance_writes(now, effects);
-        self.advance_office(now, (around.relying, timeout), effects);
+        self.advance_office(now, (around, timeout), effects);
         if let Some(durable) = around.durable.filter(|round| *round > self.retained.1 + 32) {
             self.retained = (self.retained.1, durable);
             let index = self.delivered.min(self.raft.raft.raft_log.applied);
@@ -262,7 +264,7 @@ impl Council {
         }
     }
 
-    fn send_raft(&mut self, messages: Vec<eraftpb::Message>, effects: &mut Effects) {
+    fn send_raft(&mut self, now: Micros, messages: Vec<eraftpb::Message>, effects: &mut Effects) {
         for mut message in messages {
             // The library leaves this field unused. It tells the leader what has arrived, synced or not.
             if message.msg_type == MessageType::MsgHeartbeatResponse {
@@ -278,7 +280,7 @@ impl Council {
             if message.msg_type == MessageType::MsgAppend && (backlog >= room || self.spares(to)) {
                 self.raft.report_unreachable(message.to);
             } else {
-                send(to, Body::Raft(RaftMessage::from_raft(&message)), effects);
+                send(to, Body::Raft(RaftMessage::from_raft(now, &message)), effects);
             }
         }
     }

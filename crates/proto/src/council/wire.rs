@@ -8,7 +8,7 @@ use protobuf::{Message as _, ProtobufEnum as _};
 use raft::eraftpb::{self, ConfChange, ConfChangeType, ConfState, EntryType, MessageType};
 use serde::{Deserialize, Serialize};
 
-use crate::{Round, StationId, encode};
+use crate::{Micros, Round, StationId, encode};
 
 /// A message between members of the council.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -105,6 +105,8 @@ pub(super) struct RaftMessage {
     reject_hint: u64,
     entries: Vec<Entry>,
     pub base: Option<Base>,
+    /// The sender's clock, on a message with one seal. From it the member learns how fast its link is.
+    pub sent_at: Option<Micros>,
 }
 
 /// Raft keeps zero for nobody.
@@ -125,6 +127,13 @@ impl CouncilMessage {
             message.kind(),
             Some(MsgAppend | MsgHeartbeat | MsgRequestPreVote | MsgRequestVote)
         )
+    }
+
+    /// If it carries one seal: when it was sent, and its size in bytes.
+    pub(crate) fn load(&self) -> Option<(Micros, usize)> {
+        let Body::Raft(message) = &self.0 else { return None };
+        let bytes = message.entries.iter().map(|entry| entry.data.len()).sum();
+        Some((message.sent_at?, bytes))
     }
 
     /// Appends stay in order with each other, whether or not they carry entries.
@@ -230,7 +239,7 @@ impl RaftMessage {
         })
     }
 
-    pub fn from_raft(message: &eraftpb::Message) -> RaftMessage {
+    pub fn from_raft(now: Micros, message: &eraftpb::Message) -> RaftMessage {
         RaftMessage {
             kind: message.msg_type.value(),
             term: message.term,
@@ -240,6 +249,8 @@ impl RaftMessage {
             reject_hint: message.reject_hint,
             entries: message.entries.iter().map(Entry::from_raft).collect(),
             base: message.snapshot.as_ref().and_then(Base::from_raft),
+            sent_at: matches!(message.entries.as_slice(), [one] if !one.data.is_empty())
+                .then_some(now),
         }
     }
 

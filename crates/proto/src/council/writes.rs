@@ -80,7 +80,7 @@ impl Council {
     /// Hands Raft's work to the disk, and sends what the disk no longer holds up.
     pub(super) fn advance_writes(&mut self, now: Micros, effects: &mut Effects) {
         self.time_the_disk(now, effects);
-        while self.finish_synced(effects) || self.raft.has_ready() {
+        while self.finish_synced(now, effects) || self.raft.has_ready() {
             if self.raft.has_ready() {
                 self.take_ready(now, effects);
             }
@@ -131,15 +131,15 @@ impl Council {
             }),
         }
         self.raft.advance_append_async(ready);
-        self.send_raft(sendable, effects);
+        self.send_raft(now, sendable, effects);
     }
 
     /// Acts on the batches that are durable. Returns whether there were any.
-    fn finish_synced(&mut self, effects: &mut Effects) -> bool {
+    fn finish_synced(&mut self, now: Micros, effects: &mut Effects) -> bool {
         let synced = self.writes.unsynced.iter().take_while(|batch| batch.ticket.is_none()).count();
         for batch in self.writes.unsynced.drain(..synced).collect::<Vec<_>>() {
             self.raft.on_persist_ready(batch.number);
-            self.send_raft(batch.messages, effects);
+            self.send_raft(now, batch.messages, effects);
         }
         let log = &self.raft.raft.raft_log;
         self.raft.advance_apply_to(

@@ -94,8 +94,8 @@ impl Node {
                 | Message::Books { edge, .. }
                 | Message::Image { edge, .. },
             ) if !self.is_parent(peer, edge) => Ok(()),
-            (Link::Out(_), Message::Sealed { seal, remainder, .. }) => {
-                self.on_sealed(seal, remainder)
+            (Link::Out(_), Message::Sealed { sent_at, seal, remainder, .. }) => {
+                self.on_sealed(sent_at, seal, remainder)
             }
             (Link::Out(peer), Message::Books { seal, books, .. }) => {
                 self.on_books(peer, seal, *books)

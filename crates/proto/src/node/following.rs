@@ -6,9 +6,10 @@ use bytes::Bytes;
 
 use super::Node;
 use crate::replica::{Fragment, Sealed};
+use crate::strain::Route;
 use crate::{
-    Amendment, Books, Chain, EdgeId, Entry, Event, Excerpt, FragmentId, Link, Message, Packed,
-    Rejection, Remainder, Round, Seal, StationId, Vector,
+    Amendment, Books, Chain, EdgeId, Entry, Event, Excerpt, FragmentId, Link, Message, Micros,
+    Packed, Rejection, Remainder, Round, Seal, StationId, Vector,
 };
 
 /// A round's whole sum, with its coded form if it came that way.
@@ -22,9 +23,13 @@ pub(super) struct Whole {
 impl Node {
     pub(super) fn on_sealed(
         &mut self,
+        sent_at: Micros,
         seal: Arc<Seal>,
         remainder: Remainder,
     ) -> Result<(), Rejection> {
+        if let Remainder::Whole(sum) | Remainder::Beyond { rest: sum, .. } = &remainder {
+            self.time_seal(sent_at, sum.0.len(), Route::Tree);
+        }
         let round = seal.round;
         if round > self.chain.round() + 1 {
             self.change_parent(None, "the parent skipped a seal");
@@ -48,6 +53,17 @@ impl Node {
             _ => None,
         };
         self.apply(seal, sum)
+    }
+
+    /// A seal has come from the parent, with a sum of this many bytes.
+    pub(super) fn time_seal(&mut self, sent_at: Micros, bytes: usize, route: Route) {
+        // A synchronous step's sums all queue at once, on any link.
+        if !self.is_in_lockstep() {
+            self.strain.gauge.note_seal(self.now, sent_at);
+            let planned = (8.0 * bytes as f32 / self.plan.bottleneck_mbit()) as Micros;
+            let childless = self.children.iter().next().is_none();
+            self.strain.review(self.now, route, (planned, self.period()), childless);
+        }
     }
 
     pub(super) fn unpack_whole(&self, round: Round, packed: Packed) -> Result<Whole, Rejection> {
@@ -110,6 +126,7 @@ impl Node {
             let sealed = Sealed::new(seal.clone(), &vector, packed);
             let by_raft = |id| self.council.as_ref().is_some_and(|council| council.feeds(id));
             self.children.pass_on(
+                self.now,
                 &self.chain,
                 (&sealed, &vector),
                 open.as_ref(),
@@ -150,6 +167,7 @@ impl Node {
         self.effects.event(Event::Restored { round: self.chain.round(), from: Some(peer) });
         self.relay.close(self.chain.round());
         self.outbox.settle(&self.chain, &[], &mut self.effects);
+        self.strain.note_jump(self.period());
         self.asked.clear();
         self.replan();
         Ok(())

@@ -9,6 +9,7 @@ use crate::guard::Quarantines;
 use crate::links::BEAT;
 use crate::sealer::{Desk, MAX_WINDOW, Proposal, Sealer};
 use crate::steward::Steward;
+use crate::strain::Route;
 use crate::vouchers;
 use crate::{Amendment, CouncilMessage, Event, Order, Rejection, Report, Round, SECOND, StationId};
 
@@ -53,6 +54,10 @@ impl Node {
             self.effects.reject(peer, reason);
             return Ok(());
         }
+        let is_parent = self.uplink.parent().is_some_and(|parent| parent.station == peer);
+        if let Some((sent_at, bytes)) = message.load().filter(|_| is_parent) {
+            self.time_seal(sent_at, bytes, Route::Raft);
+        }
         // If most members stop hearing a leader that they have caught out, they elect another.
         if message.claims_the_lead() && self.conduct.has_offended(self.now, peer) {
             return Ok(());
@@ -79,9 +84,14 @@ impl Node {
             let roster = self.chain.roster();
             let mut seats = self.chain.books().council.clone();
             seats.sort_by(|a, b| roster.link_mbit(*b).total_cmp(&roster.link_mbit(*a)));
+            let resting = self.strain.is_resting(self.now) && seats.len() > 1;
+            let rests = |id: &StationId| self.links.answer(*id).is_some_and(|a| a.pulse.resting);
+            let others_resting: Vec<_> = seats.iter().copied().filter(rests).collect();
             let mut round_trips = Vec::new();
             for peer in seats.iter().copied().chain(council.members()).filter(|id| *id != self.me) {
-                self.links.want(self.now, peer, 2 * BEAT);
+                // The members' pings alone could fill a failing link.
+                let is_strained = resting || others_resting.contains(&peer);
+                self.links.want(self.now, peer, if is_strained { 10 * BEAT } else { 2 * BEAT });
                 round_trips.extend(self.links.round_trip(peer));
             }
             council.witnesses().iter().for_each(|id| self.links.want(self.now, *id, 2 * BEAT));
@@ -91,7 +101,6 @@ impl Node {
                 .map_or(0, |trip| *trip.min(&(5 * SECOND)));
             let relying: Vec<_> =
                 self.children.iter().filter(|(_, c)| c.by_raft).map(|(id, _)| id).collect();
-            let resting = self.strain.is_resting(self.now) && seats.len() > 1;
             let whole_at = self.replica.is_whole(&self.chain).then(|| self.chain.round());
             let reached = self.replica.reached().min(Some(self.chain.round()));
             let durable = self.checkpoints.durable_round(self.chain.layout());
@@ -109,6 +118,7 @@ impl Node {
                     durable,
                     round_trip: round_trip + self.genesis.settings.busy_time(),
                     relying: &relying,
+                    others_resting: &others_resting,
                     resting,
                 },
                 &mut self.effects,

@@ -11,8 +11,8 @@ use crate::{
     StationId,
 };
 
-/// The longest rounds that a partly trusted station can ask for. It might be pretending.
-const LEAF_MAY_ASK: Micros = 200 * MS;
+/// The most that a partly trusted station's link is believed to need. It might be pretending.
+const LEAF_MAY_NEED: Micros = 200 * MS;
 
 impl Node {
     pub(super) fn is_parent(&self, peer: StationId, edge: EdgeId) -> bool {
@@ -42,6 +42,16 @@ impl Node {
         }
     }
 
+    /// A large model's donors remember over a sweep, so a station that is under half a sweep behind can
+    /// catch up in the link's spare time, without slowing everyone. So can one that fetches fragments.
+    fn link_need(&self) -> Micros {
+        let (layout, parent) = (self.chain.layout(), self.uplink.parent());
+        let pulse = parent.and_then(|parent| self.links.answer(parent.station));
+        let is_losing_ground = self.replica.is_whole(&self.chain)
+            && pulse.is_some_and(|answer| answer.lead > i64::from(layout.fragments / 2 + 1));
+        if layout.is_large() && !is_losing_ground { 0 } else { self.strain.need() }
+    }
+
     /// What this branch tells the leader.
     pub(super) fn report(&self) -> Report {
         let adopted = self.conduct.adopted(self.now).take(MAX_REPORTED);
@@ -52,7 +62,7 @@ impl Node {
             adopted: adopted.map(|leaf| (leaf, self.me)).collect(),
             spoiled: self.conduct.has_seen_spoiled_sum(self.now),
             accused: self.conduct.accused(self.now).take(MAX_REPORTED).collect(),
-            needs_period: self.strain.need(self.now),
+            link_need: self.link_need(),
             queueing: self
                 .uplink
                 .parent()
@@ -62,7 +72,7 @@ impl Node {
         self.children.present(self.now).for_each(|(_, child)| report.merge(&child.report));
         if self.strain.is_choked() {
             // The children's needs are our doing, and will pass when they leave.
-            report.needs_period = self.strain.need(self.now);
+            report.link_need = self.link_need();
         }
         report
     }
@@ -73,10 +83,12 @@ impl Node {
         let horizon = self.fence.word();
         let link_mbit = self.chain.roster().get(peer).map_or(f32::INFINITY, |peer| peer.link_mbit);
         let pulse = Pulse {
+            sent_at: self.now,
             echo,
             edge: guest.child.as_ref().map(|child| child.edge),
             round: self.chain.round(),
             serving: self.is_serving(),
+            resting: self.is_resting(),
             path,
             rooted,
             schedule: self
@@ -95,10 +107,10 @@ impl Node {
                 child.report = if self.chain.roster().is_trusted(peer) {
                     *report
                 } else if report.survey.stations() <= 1 {
-                    let needs_period = report.needs_period.min(LEAF_MAY_ASK);
+                    let link_need = report.link_need.min(LEAF_MAY_NEED);
                     let waiting = report.waiting && !self.chain.is_quarantined(peer);
                     let survey = report.survey;
-                    Report { reach: 1, survey, needs_period, waiting, ..Report::default() }
+                    Report { reach: 1, survey, link_need, waiting, ..Report::default() }
                 } else {
                     // No offence: it may have been a relay until a seal that it has not seen yet.
                     self.effects
@@ -133,13 +145,12 @@ impl Node {
         }
         if self.uplink.parent().is_some_and(|parent| parent.station == peer) {
             self.schedule = pulse.schedule.or(self.schedule);
-            if self.replica.is_whole(&self.chain) && !self.is_in_lockstep() {
-                // A large model's donors remember over a sweep, so one that is half a sweep behind can
-                // catch up in the link's spare time, without slowing everyone.
-                let layout = self.chain.layout();
-                let excused = if layout.is_large() { layout.fragments / 2 } else { 0 };
-                let ours = self.chain.round() + u64::from(excused);
-                self.strain.note_pulse(self.now, pulse.round, ours, self.period());
+            self.strain.gauge.note_pulse(self.now, pulse.sent_at);
+            if pulse.rooted
+                && pulse.round <= self.chain.round() + 1
+                && self.replica.is_whole(&self.chain)
+            {
+                self.strain.note_in_step();
             }
             if let (Some(asked_at), Some((horizon, age))) = (pulse.echo, pulse.horizon) {
                 self.fence.hear(horizon, asked_at - age);
@@ -165,7 +176,7 @@ impl Node {
             self.links.ping_soon(parent.station);
         }
         self.asked.clear();
-        self.strain.forget_parent();
+        self.strain.gauge.forget_clock();
         self.cadence.forget_misses();
         if !trusted {
             self.budgets.forget(self.me);
@@ -184,7 +195,8 @@ impl Node {
 
     pub(super) fn advance_tree(&mut self) {
         let whole = self.replica.is_whole(&self.chain);
-        let (waiting, children) = self.children.note_backlogs(self.now, &self.effects);
+        let (waiting, children) =
+            self.children.note_backlogs(self.now, self.period(), &self.effects);
         // A synchronous step's sums all queue at once, on any link.
         if !self.is_in_lockstep() {
             self.strain.note_children(self.now, waiting, children);

@@ -36,7 +36,7 @@ class Receipt:
 class Status:
     """How a station is doing. Counts are since it started."""
 
-    #: The newest sealed round that it has followed.
+    #: The newest sealed round that its model has had.
     round: int
     #: The size of the roster.
     stations: int

@@ -109,7 +109,7 @@ impl Station {
         let both = py.detach(|| Ok((self.station.status()?, self.station.inspect(look)?)));
         let (status, (stations, progress)) = both.map_err(raise)?;
         let fields = serde_json::json!({
-            "round": status.node.round.0,
+            "round": status.node.model_round.0,
             "stations": stations,
             "progress": progress,
             "connected": status.node.rooted,

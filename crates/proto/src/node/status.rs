@@ -11,6 +11,8 @@ use crate::{Micros, Report, Round, StationId};
 pub struct Status {
     /// The newest seal.
     pub round: Round,
+    /// The newest seal that the model has had. It is older than `round` while the model is being fetched.
+    pub model_round: Round,
     /// The parent.
     pub parent: Option<StationId>,
     /// The number of children.
@@ -47,6 +49,7 @@ impl Node {
         let (path, rooted) = self.path();
         Status {
             round: self.chain.round(),
+            model_round: self.replica.reached().unwrap_or_default().min(self.chain.round()),
             parent: self.uplink.parent().map(|parent| parent.station),
             children: self.children.iter().count() as u32,
             depth: path.len() as u32 - 1,

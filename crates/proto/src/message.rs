@@ -161,6 +161,8 @@ pub struct Report {
     pub spoiled: bool,
     /// Stations that keep breaking the rules.
     pub accused: Vec<StationId>,
+    /// The longest that any station waits between a round's close and its seal.
+    pub longest_wait: Micros,
     /// How much of each round the slowest link has been measured to need.
     pub link_need: Micros,
     /// The time that each station's pings to its parent spend in queues, added up.
@@ -208,6 +210,7 @@ impl Report {
         self.queueing = self.queueing.saturating_add(other.queueing);
         self.waiting |= other.waiting;
         self.spoiled |= other.spoiled;
+        self.longest_wait = self.longest_wait.max(other.longest_wait);
         self.link_need = self.link_need.max(other.link_need);
         unite(&mut self.deserted, &other.deserted);
         unite(&mut self.adopted, &other.adopted);
@@ -216,7 +219,8 @@ impl Report {
 
     fn is_sane(&self) -> bool {
         let longest = self.deserted.len().max(self.adopted.len()).max(self.accused.len());
-        self.survey.is_sane() && longest <= MAX_REPORTED
+        let is_span = |span: Micros| (0..MAX_NUMBER as Micros).contains(&span);
+        self.survey.is_sane() && is_span(self.longest_wait) && longest <= MAX_REPORTED
     }
 }
 

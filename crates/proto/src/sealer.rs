@@ -282,7 +282,7 @@ impl Sealer {
 
     /// Enough open rounds for the most distant station to reach one.
     fn window(&self, report: &Report) -> u64 {
-        let reach = self.schedule.at + micros(1.25 * report.survey.loop_s(1.0).min(86_400.0));
+        let reach = self.schedule.at + report.longest_wait * 5 / 4;
         // Restarts and tied leaves wait out the window, so one of long rounds is kept to a usual loop.
         let most = (30 * SECOND / self.schedule.period).max(ROUNDS_PER_LOOP * 3 / 2) as u64;
         (self.schedule.first_open(reach).since(self.schedule.round) + 3).min(most).min(MAX_WINDOW)
@@ -335,7 +335,7 @@ impl Sealer {
         let Schedule { round, at, mut period, mut quickening } = self.schedule;
         if self.target_period > self.schedule.shortest() {
             // Restarts and tied leaves wait out the open rounds, so many of those must not become long.
-            let needed = micros(2.5 * desk.report.survey.loop_s(1.0)) + 8 * self.target_period;
+            let needed = desk.report.longest_wait * 5 / 2 + 8 * self.target_period;
             let most = needed / self.tip.horizon().since(round).max(1) as Micros;
             // A round cannot be shortened once it has begun, so one wild report must not set its length.
             let most = if proposal.seal.terms.is_some() { most.min(4 * period) } else { most };
@@ -343,7 +343,7 @@ impl Sealer {
         }
         if self.target_period < period {
             // The window's spare rounds are far more notice than is needed when rounds are long.
-            let notice = micros(1.25 * desk.report.survey.loop_s(1.0).min(86_400.0)) + SECOND;
+            let notice = desk.report.longest_wait * 5 / 4 + SECOND;
             let rounds = self.window(desk.report).min(1 + (notice / period) as u64);
             let offered_up_to = self.tip.horizon().min(round + rounds);
             // One that was announced while delays were long is brought forward when they fall.

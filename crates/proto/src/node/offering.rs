@@ -131,6 +131,11 @@ impl Cadence {
         self.loop_gauge.get().map_or(0.0, |span| seconds(span + self.lead()))
     }
 
+    /// From a round's close to its seal's arrival. A slow disk lengthens the loop, but not this.
+    pub fn wait(&self) -> Micros {
+        self.loop_gauge.get().unwrap_or(0)
+    }
+
     pub fn just_closed(&self, now: Micros) -> bool {
         self.closed_at == now
     }

@@ -13,6 +13,8 @@ use crate::{
 
 /// The most that a partly trusted station's link is believed to need. It might be pretending.
 const LEAF_MAY_NEED: Micros = 200 * MS;
+/// Nor is it believed to wait much longer for its seals than its parent does.
+const LEAF_MAY_TRAIL: Micros = 3 * SECOND;
 
 impl Node {
     pub(super) fn is_parent(&self, peer: StationId, edge: EdgeId) -> bool {
@@ -62,6 +64,7 @@ impl Node {
             adopted: adopted.map(|leaf| (leaf, self.me)).collect(),
             spoiled: self.conduct.has_seen_spoiled_sum(self.now),
             accused: self.conduct.accused(self.now).take(MAX_REPORTED).collect(),
+            longest_wait: self.cadence.wait(),
             link_need: self.link_need(),
             queueing: self
                 .uplink
@@ -108,9 +111,18 @@ impl Node {
                     *report
                 } else if report.survey.stations() <= 1 {
                     let link_need = report.link_need.min(LEAF_MAY_NEED);
+                    let longest_wait =
+                        report.longest_wait.min(2 * self.cadence.wait() + LEAF_MAY_TRAIL);
                     let waiting = report.waiting && !self.chain.is_quarantined(peer);
                     let survey = report.survey;
-                    Report { reach: 1, survey, link_need, waiting, ..Report::default() }
+                    Report {
+                        reach: 1,
+                        survey,
+                        longest_wait,
+                        link_need,
+                        waiting,
+                        ..Report::default()
+                    }
                 } else {
                     // No offence: it may have been a relay until a seal that it has not seen yet.
                     self.effects

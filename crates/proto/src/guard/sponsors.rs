@@ -53,11 +53,15 @@ impl Sponsors {
 
     /// Whether `parent` may take `leaf`'s offers when `sealed` is the newest round.
     pub fn allow(&self, parent: StationId, leaf: StationId, sealed: Round) -> bool {
-        self.of.get(&leaf).is_some_and(|sponsor| {
-            let restless = sponsor.paid_by.since(sealed) > FREE_MOVES * ROUNDS_PER_MOVE;
-            let tied = restless || self.is_alarmed(sealed);
-            !tied || sponsor.station == parent && sponsor.shared_through <= sealed
-        })
+        let is_sole =
+            |sponsor: &Sponsor| sponsor.station == parent && sponsor.shared_through <= sealed;
+        self.is_free(leaf, sealed) || self.of.get(&leaf).is_some_and(is_sole)
+    }
+
+    /// Whether any parent may take `leaf`'s offers. If not, it is tied.
+    pub fn is_free(&self, leaf: StationId, sealed: Round) -> bool {
+        let has_moves = |one: &Sponsor| one.paid_by.since(sealed) <= FREE_MOVES * ROUNDS_PER_MOVE;
+        !self.is_alarmed(sealed) && self.of.get(&leaf).is_some_and(has_moves)
     }
 
     /// Whether every leaf is tied.

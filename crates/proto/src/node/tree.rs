@@ -5,7 +5,7 @@ use relaywood_optim::{Sample, Survey};
 use super::Node;
 use crate::children::Child;
 use crate::message::{MAX_DEPTH, MAX_REPORTED};
-use crate::uplink::Situation;
+use crate::uplink::{BETTER_PLACE, Situation};
 use crate::{
     EdgeId, Event, Link, MS, Message, Micros, Ping, Plan, Pulse, Rejection, Report, Round, SECOND,
     StationId,
@@ -178,10 +178,11 @@ impl Node {
         }
         let pulse = to.and_then(|parent| self.links.answer(parent)).map(|answer| &answer.pulse);
         self.schedule = pulse.and_then(|pulse| pulse.schedule).or(self.schedule);
-        // A leaf that sent an offer twice would look like a liar.
+        // If the old path still works, what is sent again comes twice, and spoils a sum. A leaf that did
+        // that would look like a liar.
         let trusted = self.chain.roster().is_trusted(self.me);
         let to_leader = pulse.is_some_and(|pulse| pulse.rooted && pulse.path.len() == 1);
-        self.relay.forget_parent(trusted && to_leader);
+        self.relay.forget_parent(trusted && to_leader && reason != BETTER_PLACE);
         if let Some(parent) = self.uplink.attach(self.now, to) {
             let attach = Message::Attach { edge: parent.edge, round: self.chain.round() };
             self.effects.send(Link::Out(parent.station), attach);

@@ -100,8 +100,9 @@ impl Uplink {
     /// only so many free moves, and saves them for trouble.
     fn may_return(&self, now: Micros, situation: &Situation) -> bool {
         let chain = situation.chain;
+        let is_free = chain.books().sponsors.is_free(self.me, chain.round());
         let may_leave = |parent: Parent| {
-            now - parent.since > LEAF_STAYS
+            now - parent.since > LEAF_STAYS && is_free
                 || chain.latest_terms().is_none()
                 || chain.is_quarantined(parent.station)
         };

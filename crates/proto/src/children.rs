@@ -20,7 +20,7 @@ const IDLE: Micros = 8 * SECOND;
 /// A child that has not pinged for this long, or for three of its gaps, no longer counts in reports.
 const ABSENT: Micros = SECOND;
 /// What a child's deadline leaves, beyond the delays measured, for adding its parcel to the rest.
-const MARGIN: Micros = 3 * MS;
+pub(crate) const MARGIN: Micros = 3 * MS;
 /// A link with this many bulk messages waiting gets no more until some have left.
 const MAX_BACKLOG: u32 = 8;
 

@@ -3,12 +3,12 @@
 use relaywood_optim::{Sample, Survey};
 
 use super::Node;
-use crate::children::Child;
+use crate::children::{Child, MARGIN};
 use crate::message::{MAX_DEPTH, MAX_REPORTED};
 use crate::uplink::{BETTER_PLACE, Situation};
 use crate::{
     EdgeId, Event, Link, MS, Message, Micros, Ping, Plan, Pulse, Rejection, Report, Round, SECOND,
-    StationId,
+    Schedule, StationId,
 };
 
 /// The most that a partly trusted station's link is believed to need. It might be pretending.
@@ -156,7 +156,10 @@ impl Node {
             return Err(Rejection::Malformed("an answer to a ping that has not been sent"));
         }
         if self.uplink.parent().is_some_and(|parent| parent.station == peer) {
-            self.schedule = pulse.schedule.or(self.schedule);
+            match pulse.echo {
+                Some(_) => self.schedule = pulse.schedule.or(self.schedule),
+                None => self.take_new_schedule(pulse.schedule),
+            }
             self.strain.gauge.note_pulse(self.now, pulse.sent_at);
             if pulse.rooted
                 && pulse.round <= self.chain.round() + 1
@@ -172,12 +175,28 @@ impl Node {
         Ok(())
     }
 
+    /// Takes the deadlines that come of a change in the path inward. If they are earlier, the branch is
+    /// told at once, or its offers would miss their rounds until each station had pinged in turn.
+    fn take_new_schedule(&mut self, new: Option<Schedule>) {
+        let Some(new) = new else { return };
+        let round = new.first_open(self.now);
+        if self
+            .schedule
+            .replace(new)
+            .is_some_and(|old| new.close(round) + MARGIN < old.close(round))
+        {
+            for child in self.children.iter().map(|(id, _)| id).collect::<Vec<_>>() {
+                self.send_pulse(child, None);
+            }
+        }
+    }
+
     pub(super) fn change_parent(&mut self, to: Option<StationId>, reason: &'static str) {
         if let Some(old) = self.uplink.parent() {
             self.links.ping_soon(old.station);
         }
         let pulse = to.and_then(|parent| self.links.answer(parent)).map(|answer| &answer.pulse);
-        self.schedule = pulse.and_then(|pulse| pulse.schedule).or(self.schedule);
+        let schedule = pulse.and_then(|pulse| pulse.schedule);
         // If the old path still works, what is sent again comes twice, and spoils a sum. A leaf that did
         // that would look like a liar.
         let trusted = self.chain.roster().is_trusted(self.me);
@@ -188,6 +207,7 @@ impl Node {
             self.effects.send(Link::Out(parent.station), attach);
             self.links.ping_soon(parent.station);
         }
+        self.take_new_schedule(schedule);
         self.asked.clear();
         self.strain.gauge.forget_clock();
         self.cadence.forget_misses();

@@ -205,3 +205,40 @@ fn a_deposed_leader_that_reaches_a_forgetful_member_commits_nothing_with_it() {
         assert_eq!(council_of(3, faults).run().unwrap().disks_lost, 1);
     }
 }
+
+/// 0 proposes that 1 should go, and dies. 1 is elected, and so commits its own removal.
+#[test]
+fn a_leader_that_inherits_its_own_removal_steps_down() {
+    for killed_ms in (4_000..4_800).step_by(10) {
+        let mut scenario = Scenario { calm_at: 9 * SECOND, ..Scenario::quiet(6, 1) };
+        scenario.settings.council_size = Some(5);
+        (scenario.machines[5].region, scenario.machines[5].joins_at) = (1, 3 * SECOND);
+        scenario.faults = vec![
+            fault(3_001, 9_000, &[0, 2, 3, 4, 5], Harm::SlowSync(60 * MS)),
+            // Its own write ends just after the others have committed for it.
+            fault(killed_ms + 60, 9_000, &[1], Harm::SlowSync(80 * MS)),
+            fault(killed_ms, 9_000, &[0], crash(Loss::Unsynced)),
+        ];
+        World::new(scenario).run().unwrap();
+    }
+}
+
+/// Rounds are sealed by 0 and 2 alone, and 2 forgets them. As soon as it votes again, 0 may forget them
+/// too, and 2 may lose power.
+#[test]
+fn a_member_votes_again_only_when_its_disk_has_caught_up() {
+    let mut second_losses = 0;
+    for struck_ms in (8_000..16_000).step_by(100) {
+        let faults = vec![
+            fault(3_000, 7_500, &[1], crash(Loss::Unsynced)),
+            fault(7_000, 7_500, &[0], crash(Loss::Unsynced)),
+            fault(7_000, 7_500, &[2], crash(Loss::Recent(4 * SECOND))),
+            fault(7_501, 17_000, &[1], Harm::FullDisk),
+            fault(7_501, 17_000, &[2], Harm::SlowSync(400 * MS)),
+            fault(struck_ms, 17_000, &[0], crash(Loss::Recent(15 * SECOND))),
+            fault(struck_ms, 17_000, &[1, 2], crash(Loss::Unsynced)),
+        ];
+        second_losses += council_of(3, faults).run().unwrap().disks_lost - 1;
+    }
+    assert!(second_losses > 0);
+}

@@ -10,7 +10,7 @@
 //!   among a majority plus one as its floor: one of those may be old too, and the rest still overlap
 //!   every majority.
 //!
-//! Either way it votes for no log below the floor, and does not stand until its own has reached it.
+//! Either way it votes for no log below the floor, and does not stand until its disk has reached it.
 //!
 //! More disks may be old than that allows for, and a lone voter has nobody to overlap with. So no floor
 //! is taken while anyone who answers has a seal that none of the logs has, and a lone voter asks some
@@ -182,6 +182,8 @@ impl Council {
             self.raise_term(raise_to);
         }
         let (standing, members) = (self.standing(), self.log().applied.clone());
+        let log = &self.raft.raft.raft_log;
+        let synced = Position { term: log.term(log.persisted).unwrap_or(0), index: log.persisted };
         match &mut self.rejoin {
             Rejoin::Asking(inquiry) => {
                 inquiry.note(now, self.me, Standing { led: false, ..standing });
@@ -206,7 +208,7 @@ impl Council {
                     }
                 }
             }
-            Rejoin::Behind { floor, .. } if standing.last >= Some(*floor) => {
+            Rejoin::Behind { floor, .. } if standing.last.is_some() && synced >= *floor => {
                 self.rejoin = Rejoin::Done
             }
             Rejoin::Behind { since, .. } if standing.led => *since = now,

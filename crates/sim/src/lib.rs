@@ -29,6 +29,7 @@ mod record;
 mod scenario;
 mod sweep;
 mod trainer;
+mod upheaval;
 mod world;
 
 pub use attack::Attack;
@@ -39,7 +40,7 @@ pub use happening::{Happening, Phase};
 pub use operator::Operator;
 pub use record::{Record, Tally};
 pub use scenario::{Machine, Scenario};
-pub use sweep::{run_seed, sweep};
+pub use sweep::{Draw, run_seed, sweep};
 pub use world::World;
 
 /// The source of every random choice.

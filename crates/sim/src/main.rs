@@ -4,8 +4,8 @@ use std::io::Write;
 use std::process::ExitCode;
 use std::time::Instant;
 
-use clap::Parser;
-use relaywood_sim::{Scenario, World, sweep};
+use clap::{Parser, Subcommand};
+use relaywood_sim::{Draw, Scenario, World, sweep};
 
 // A seventh of a run's time went to the system's allocator.
 #[global_allocator]
@@ -13,6 +13,15 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Relaywood's deterministic simulator.
 #[derive(Parser)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    /// Draw runs in which the council's seats move while its members crash and forget.
+    #[arg(long, global = true)]
+    upheaval: bool,
+}
+
+#[derive(Subcommand)]
 enum Command {
     /// Runs a range of seeds, and lists those that break a promise.
     Run {
@@ -39,19 +48,26 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let passed = match Command::parse() {
+    let Arguments { command, upheaval } = Arguments::parse();
+    let draw: Draw = if upheaval { Scenario::draw_upheaval } else { Scenario::draw };
+    let passed = match command {
         Command::Run { count, from, threads, max_failures } => {
             let threads = threads.or(std::thread::available_parallelism().ok());
-            run(from..from.saturating_add(count), threads.map_or(1, usize::from), max_failures)
+            run(
+                draw,
+                from..from.saturating_add(count),
+                threads.map_or(1, usize::from),
+                max_failures,
+            )
         }
-        Command::Replay { seed, traffic } => replay(seed, traffic),
+        Command::Replay { seed, traffic } => replay(draw(seed), traffic),
     };
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn run(seeds: std::ops::Range<u64>, threads: usize, max_failures: u64) -> bool {
+fn run(draw: Draw, seeds: std::ops::Range<u64>, threads: usize, max_failures: u64) -> bool {
     let (began, mut failures) = (Instant::now(), 0);
-    let tally = sweep(seeds, threads, |seed, violation| {
+    let tally = sweep(draw, seeds, threads, |seed, violation| {
         println!("seed {seed}: {violation}");
         failures += 1;
         failures < max_failures
@@ -61,8 +77,7 @@ fn run(seeds: std::ops::Range<u64>, threads: usize, max_failures: u64) -> bool {
     failures == 0
 }
 
-fn replay(seed: u64, traffic: bool) -> bool {
-    let scenario = Scenario::draw(seed);
+fn replay(scenario: Scenario, traffic: bool) -> bool {
     print(format_args!("{scenario}"));
     let mut world = World::new(scenario);
     world.watch(move |now, station, happening| {

@@ -7,7 +7,8 @@ use relaywood_sim::{Scenario, World, run_seed, sweep};
 
 #[test]
 fn the_first_seeds_keep_every_promise() {
-    let tally = sweep(0..600, 2, |seed, violation| panic!("seed {seed}: {violation}"));
+    let tally =
+        sweep(Scenario::draw, 0..600, 2, |seed, violation| panic!("seed {seed}: {violation}"));
     let reached = [
         tally.down_weighted,
         tally.refused,
@@ -21,6 +22,13 @@ fn the_first_seeds_keep_every_promise() {
     assert!(reached.iter().all(|count| *count > 0), "the seeds have gone soft: {tally:?}");
 }
 
+#[test]
+fn the_first_upheavals_keep_every_promise() {
+    let failed = |seed, violation| panic!("upheaval {seed}: {violation}");
+    let tally = sweep(Scenario::draw_upheaval, 0..200, 2, failed);
+    assert!(tally.council_changes > 200 && tally.disks_lost > 200, "gone soft: {tally:?}");
+}
+
 /// Seeds that once failed. `journal/what-the-simulator-found.md` says why.
 #[test]
 fn the_seeds_that_found_bugs_still_pass() {
@@ -28,10 +36,11 @@ fn the_seeds_that_found_bugs_still_pass() {
         122, 224, 373, 1065, 1129, 1350, 1360, 1557, 1930, 2113, 2390, 2493, 2582, 3047, 3933,
         4150, 4293, 4407, 4520, 5120, 7347, 11742, 12688, 14194, 16776, 21279, 21441, 30760, 5347,
         186, 14026, 12070, 25971, 29165, 40627, 46984, 54710, 43711, 64859, 32244, 33009, 38821,
-        55220, 71080, 626,
+        55220, 71080, 626, 48079, 3214,
     ];
     for seed in seeds {
-        run_seed(seed).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+        run_seed(Scenario::draw, seed)
+            .unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
     }
 }
 

@@ -367,9 +367,11 @@ impl Sealer {
         // With a large model, a long loop is a station that is catching up. Nobody waits for that.
         let loop_s = if settings.layout.is_large() { 0.0 } else { survey.loop_s(0.9) };
         let for_window = micros(loop_s) / ROUNDS_PER_LOOP;
-        // A bound that the user set in sweeps must not catch stations for being slow.
+        // A limit that the user set in sweeps must not catch stations for being slow.
         let lag_s = survey.step_s(0.98) + survey.loop_s(0.9);
-        let for_bound = settings.staleness_bound.filter(|bound| *bound > 2).map_or(0, |bound| {
+        let limit = settings.staleness_bound.or(settings.refuse_after);
+        // A smaller one would need rounds as long as the lag, and one stall would then slow the run for long.
+        let for_bound = limit.filter(|bound| *bound > 2).map_or(0, |bound| {
             let spare = (bound / 2).min(3);
             micros(1.25 * lag_s / (bound - spare) as f32 / fragments)
         });

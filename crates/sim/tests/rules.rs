@@ -154,3 +154,13 @@ fn a_new_leader_leaves_out_a_copy_that_it_took_before_the_update_was_sealed() {
     let runs = (0..1000).filter_map(ambushed).take(3).map(|one| World::new(one).run().unwrap());
     assert_eq!(runs.count(), 3, "the liar seldom got a copy to the next leader");
 }
+
+#[test]
+fn rounds_lengthen_until_healthy_stations_meet_a_tight_limit() {
+    for limits in [(Some(3), Some(20)), (None, Some(3))] {
+        let mut scenario = Scenario { calm_at: 40 * SECOND, ..Scenario::quiet(8, 4) };
+        (scenario.settings.staleness_bound, scenario.settings.refuse_after) = limits;
+        let tally = World::new(scenario).run().unwrap();
+        assert!(4 * (tally.down_weighted + tally.refused) < tally.accepted, "{tally:?}");
+    }
+}

@@ -145,9 +145,9 @@ impl Survey {
         self.loss.mean_of(identity)
     }
 
-    /// A harmonic mean: every station counts equally, so the small shards are overfitted first.
+    /// A geometric mean. Small shards are overfitted first, but a few tiny ones do little harm.
     pub(crate) fn typical_rows(&self) -> Option<f32> {
-        Some(self.rows.mean_of(f32::recip).recip()).filter(|&rows| rows > 0.0)
+        Some(self.rows.mean_of(f32::ln).exp()).filter(|&rows| rows > 0.0)
     }
 
     /// The norm that the share `quantile` of the stations stay under. Zero until one has reported.

@@ -37,10 +37,10 @@ const MOST_SHORTFALL: f32 = 4.0;
 const MOST_ADAM_STEPS: f32 = 5.0;
 /// As in Adam, gradients fainter than this are not scaled up.
 const ADAM_EPSILON: f32 = 1e-8;
-/// The L2 penalty per input at a loss of 1 and this many rows. It follows a power of their ratio.
-const DECAY: f32 = 4.3e-05;
+/// The L2 penalty per input at a loss of 1, this many rows and this rate for synchronous SGD.
+const DECAY: f32 = 5e-05;
 const DECAY_ROWS: f32 = 32_768.0;
-const DECAY_POWER: f32 = 0.6;
+const DECAY_RATE: f32 = 0.2;
 /// A young model has nothing to overfit, so the penalty is phased in over this many lags.
 const DECAY_AGE: f32 = 120.0;
 /// Skewed gradients only cancel if none is shortened, so the clip is far above the usual norm.
@@ -167,11 +167,13 @@ impl Conditions<'_> {
 
     /// The L2 penalty per input. This optimiser gets much further than SGD does in the same time,
     /// so it would overfit where SGD just runs out of steps. Few rows and noisy labels call for more.
+    /// A task that suits a high rate has faint inputs, and needs large weights.
     fn decay_per_input(&self) -> f32 {
         let Some(rows) = self.survey.typical_rows() else { return 0.0 };
         let scarcity = DECAY_ROWS / (rows * self.stations as f32);
         let noise = self.survey.typical_loss().min(2.0);
-        DECAY * (scarcity * noise).powf(DECAY_POWER)
+        let sharpness = (DECAY_RATE / self.sync_rate).min(16.0);
+        DECAY * scarcity.min(scarcity.sqrt()) * (noise * sharpness).cbrt()
     }
 }
 

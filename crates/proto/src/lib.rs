@@ -13,7 +13,9 @@
 //! | `chain`, `replica` | the books and the model, which follow from the seals alone |
 //! | `order` | the operator's changes to the roster, and the run's end |
 //! | `plan`, `uplink`, `children`, `links` | the tree: as intended, and as it is |
-//! | `guard` | budgets, offences and quarantine |
+//! | `schedule`, `loop_gauge`, `link_gauge`, `strain` | when rounds close, and the delays that decide it |
+//! | `vector`, `coder`, `manifest` | sums and lists of ids, and how they are packed |
+//! | `guard`, `bound` | budgets, sponsors, offences and quarantine; the norm bound |
 //! | `census` | how every station is doing, for operators |
 
 mod bound;

@@ -180,10 +180,8 @@ impl Station {
     fn write_final(&self, weights: &mut Flat<Sink>) -> station::Result<bool> {
         self.trainer.lock().check_len(weights.len())?;
         let parts = self.station.inspect(|node| {
-            let layout = node.chain().layout().clone();
-            let parts = layout.fragment_ids().map(|fragment| node.params(fragment).cloned());
-            let parts = parts.collect::<Option<Vec<_>>>();
-            Some((layout, parts.filter(|_| node.chain().books().mandate.closed)?))
+            let parts = node.all_params().filter(|_| node.chain().books().mandate.closed)?;
+            Some((node.chain().layout().clone(), parts))
         })?;
         let Some((layout, parts)) = parts else { return Ok(false) };
         for (fragment, params) in layout.fragment_ids().zip(parts) {

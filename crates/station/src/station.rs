@@ -127,9 +127,7 @@ impl Station {
     /// The newest sealed round, and the weights as of it. None while a fragment is catching up.
     pub fn sealed_model(&self) -> Result<Option<(Round, Vec<f32>)>> {
         let (round, layout, parts) = self.inspect(|node| {
-            let layout = node.chain().layout().clone();
-            let parts = layout.fragment_ids().map(|fragment| node.params(fragment).cloned());
-            (node.chain().round(), layout, parts.collect::<Option<Vec<_>>>())
+            (node.chain().round(), node.chain().layout().clone(), node.all_params())
         })?;
         let Some(parts) = parts else { return Ok(None) };
         let mut weights = vec![0.0; layout.parameters];

@@ -40,7 +40,7 @@ impl Outages {
     }
 
     /// The end of the station's last outage to start before `at_us`.
-    pub fn clear_since_us(&self, station: usize, at_us: u64) -> u64 {
+    fn clear_since_us(&self, station: usize, at_us: u64) -> u64 {
         let earlier = self.0[station].iter().filter(|outage| outage.start <= at_us);
         earlier.map(|outage| outage.end).max().unwrap_or(0)
     }

@@ -18,7 +18,7 @@ pub const GREEN: RGBColor = RGBColor(0x2f, 0x8f, 0x6b);
 pub const ORANGE: RGBColor = RGBColor(0xe6, 0x9f, 0x00);
 pub const RED: RGBColor = RGBColor(0xd1, 0x34, 0x1c);
 pub const GREY: RGBColor = RGBColor(0x8a, 0x93, 0x9b);
-pub const INK: RGBColor = RGBColor(0x1c, 0x21, 0x26);
+const INK: RGBColor = RGBColor(0x1c, 0x21, 0x26);
 const RULE: RGBColor = RGBColor(0xe8, 0xe8, 0xe4);
 
 const WIDTH: u32 = 1040;

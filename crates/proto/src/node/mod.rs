@@ -296,6 +296,11 @@ impl Node {
         Some(&self.replica.current(&self.chain, fragment)?.params)
     }
 
+    /// Every fragment's sealed state, unless any is catching up.
+    pub fn all_params(&self) -> Option<Vec<Arc<Params>>> {
+        self.chain.layout().fragment_ids().map(|fragment| self.params(fragment).cloned()).collect()
+    }
+
     /// When each round closes here.
     fn schedule(&self) -> Option<Schedule> {
         self.sealer().map(|sealer| sealer.schedule()).or(self.schedule)

@@ -44,8 +44,10 @@ impl Node {
         }
     }
 
-    /// A large model's donors remember over a sweep, so a station that is under half a sweep behind can
-    /// catch up in the link's spare time, without slowing everyone. So can one that fetches fragments.
+    /// The length of round that this station's link needs, or zero if it asks for nothing.
+    ///
+    /// With a large model, parents keep over a sweep of seals. So a station that is under half a sweep
+    /// behind, or is fetching fragments, can catch up in its link's spare time without slowing everyone.
     fn link_need(&self) -> Micros {
         let (layout, parent) = (self.chain.layout(), self.uplink.parent());
         let pulse = parent.and_then(|parent| self.links.answer(parent.station));
@@ -80,6 +82,26 @@ impl Node {
         report
     }
 
+    /// What is believed of a child's report. A partly trusted one speaks only for itself, within limits.
+    fn credible_part(&mut self, child: StationId, report: Report) -> Report {
+        if self.chain.roster().is_trusted(child) {
+            return report;
+        }
+        let alone = Report { reach: 1, ..Report::default() };
+        if report.survey.stations() > 1 {
+            // No offence: it may have been a relay until a seal that it has not seen yet.
+            self.effects.reject(child, Rejection::Forbidden("a leaf that reports for others"));
+            return alone;
+        }
+        Report {
+            survey: report.survey,
+            longest_wait: report.longest_wait.min(2 * self.cadence.wait() + LEAF_MAY_TRAIL),
+            link_need: report.link_need.min(LEAF_MAY_NEED),
+            waiting: report.waiting && !self.chain.is_quarantined(child),
+            ..alone
+        }
+    }
+
     pub(super) fn send_pulse(&mut self, peer: StationId, echo: Option<Micros>) {
         let Some(guest) = self.children.guests.get(&peer) else { return };
         let (path, rooted) = self.path();
@@ -105,30 +127,12 @@ impl Node {
     pub(super) fn on_ping(&mut self, peer: StationId, ping: Ping) -> Result<(), Rejection> {
         let Some(guest) = self.children.guests.get_mut(&peer) else { return Ok(()) };
         guest.note_ping(self.now, ping.sent_at);
-        match (ping.as_child, &mut guest.child) {
+        match (ping.as_child, &guest.child) {
             (Some((edge, report)), Some(child)) if child.edge == edge => {
-                child.report = if self.chain.roster().is_trusted(peer) {
-                    *report
-                } else if report.survey.stations() <= 1 {
-                    let link_need = report.link_need.min(LEAF_MAY_NEED);
-                    let longest_wait =
-                        report.longest_wait.min(2 * self.cadence.wait() + LEAF_MAY_TRAIL);
-                    let waiting = report.waiting && !self.chain.is_quarantined(peer);
-                    let survey = report.survey;
-                    Report {
-                        reach: 1,
-                        survey,
-                        longest_wait,
-                        link_need,
-                        waiting,
-                        ..Report::default()
-                    }
-                } else {
-                    // No offence: it may have been a relay until a seal that it has not seen yet.
-                    self.effects
-                        .reject(peer, Rejection::Forbidden("a leaf that reports for others"));
-                    Report { reach: 1, ..Report::default() }
-                };
+                let report = self.credible_part(peer, *report);
+                if let Some(child) = self.children.get_mut(peer) {
+                    child.report = report;
+                }
                 self.note_child(peer);
             }
             _ => self.children.release(peer, &mut self.effects),

@@ -209,14 +209,15 @@ fn a_deposed_leader_that_reaches_a_forgetful_member_commits_nothing_with_it() {
 /// 0 proposes that 1 should go, and dies. 1 is elected, and so commits its own removal.
 #[test]
 fn a_leader_that_inherits_its_own_removal_steps_down() {
-    for killed_ms in (4_000..4_800).step_by(10) {
+    let kills = (4_100..4_600).step_by(30);
+    for (killed_ms, sync_ms) in kills.flat_map(|at| (80..160).step_by(10).map(move |ms| (at, ms))) {
         let mut scenario = Scenario { calm_at: 9 * SECOND, ..Scenario::quiet(6, 1) };
         scenario.settings.council_size = Some(5);
         (scenario.machines[5].region, scenario.machines[5].joins_at) = (1, 3 * SECOND);
         scenario.faults = vec![
             fault(3_001, 9_000, &[0, 2, 3, 4, 5], Harm::SlowSync(60 * MS)),
             // Its own write ends just after the others have committed for it.
-            fault(killed_ms + 60, 9_000, &[1], Harm::SlowSync(80 * MS)),
+            fault(killed_ms + 60, 9_000, &[1], Harm::SlowSync(sync_ms * MS)),
             fault(killed_ms, 9_000, &[0], crash(Loss::Unsynced)),
         ];
         World::new(scenario).run().unwrap();

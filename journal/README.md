@@ -18,6 +18,7 @@ are from the code of the time. [results.md](results.md) has the latest ones.
 - [fragments-move-alone.md](fragments-move-alone.md): catching up without a whole snapshot
 - [uneven-fragments.md](uneven-fragments.md): one long fragment kept missing its rounds
 - [restarts-on-the-council.md](restarts-on-the-council.md): Raft, on disks that may be old
+- [a-slow-leader.md](a-slow-leader.md): a slow disk or link at the centre, and where a failover's time goes
 - [slow-links-and-crowded-machines.md](slow-links-and-crowded-machines.md) and [slow-disks.md](slow-disks.md)
 - [operator.md](operator.md): orders, the close of a run, and recovery
 - [census.md](census.md): how any station answers for the whole run

@@ -42,7 +42,8 @@ In two runs at 403M, rounds went from 0.39 s to 1 s once a killed station was ba
 its long loop time stretching the round. Taking that rule out for large models changed nothing. The
 record showed the cause: the station had been away for over 25 s, and the council had given its seat to
 the only candidate, the station on 20 Mbit. The benchmark's leaf now has no address, so it cannot be
-seated. A small run with one slow, trusted, reachable station can still be slowed in this way.
+seated. The plan has since stopped allowing for a slow member in the minority
+([a-slow-leader.md](a-slow-leader.md#a-slow-member-of-a-small-council)).
 
 The leaf's own return still slowed everyone, because a station with a long queue of seals asks for longer
 rounds. It was current after 100 s, and a sweep meanwhile took 196 s. Now it asks only when it is half a

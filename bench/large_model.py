@@ -2,7 +2,7 @@
 
 The gradients are noise, and a step's computing is a sleep. Everything else is real. It measures a
 sweep, Relaywood's memory and its share of the trainer's time, and then kills and wipes stations.
-At full size it takes about 45 GB of memory, 20 GB of disk and half an hour.
+At full size it takes about 45 GB of memory, 20 GB of disk and an hour.
 
     python bench/large_model.py --layers 32
 """
@@ -185,6 +185,7 @@ def main(args: argparse.Namespace, run: Run) -> None:
     disk = [sum(f.stat().st_size for f in s.folder.glob("state/**/*")) for s in run.stations]
     print("\nstate on disk, bytes a parameter:", *(f"{size / run.parameters:.1f}" for size in disk))
     run.crash(LEAF, wipe=True)
+    run.measure("in the end", args.sweeps / 4)
 
 
 if __name__ == "__main__":

@@ -1,30 +1,30 @@
 //! Work on a long vector, part by part, on several cores.
 //!
 //! The parts are the same on every machine and their results come in order, so the answer never
-//! depends on the number of cores. A small model stays on the caller's thread, and starts no others.
+//! depends on the number of cores. Only a thread that has [`recruit`]ed helpers uses them.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::{Mutex, PoisonError};
 
+use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
 /// The values in a part. A few vectors' parts fit in a core's own cache.
 pub const PART_LEN: usize = 1 << 16;
 /// Only a large model's fragments are this long.
-pub const LONG: usize = 12 * PART_LEN;
+const LONG: usize = 12 * PART_LEN;
 /// More threads than this, beside the caller's, mostly wait for memory, and crowd the trainer.
 const HELPERS: usize = 3;
 
-/// A forked process has none of its parent's threads, and so gets a pool of its own.
-fn pool() -> &'static ThreadPool {
-    static POOLS: Mutex<BTreeMap<u32, &ThreadPool>> = Mutex::new(BTreeMap::new());
-    let mut pools = POOLS.lock().unwrap_or_else(PoisonError::into_inner);
-    pools.entry(std::process::id()).or_insert_with(|| {
-        let builder =
-            ThreadPoolBuilder::new().num_threads(HELPERS).thread_name(|_| "spread".into());
-        Box::leak(Box::new(builder.build().expect("a few threads can be started")))
-    })
+/// Gives this thread helpers, until the result is dropped. It works alongside them, and so never
+/// waits for one that a busy machine has not yet woken.
+pub fn recruit() -> Option<ThreadPool> {
+    let builder = ThreadPoolBuilder::new().num_threads(1 + HELPERS).use_current_thread();
+    builder.thread_name(|_| "spread".into()).build().ok()
+}
+
+/// Whether work on this many values is shared with helpers.
+pub fn is_shared(len: usize) -> bool {
+    len >= LONG && rayon::current_thread_index().is_some()
 }
 
 fn place(index: usize, len: usize) -> Range<usize> {
@@ -71,24 +71,10 @@ pub fn make<T: Clone + Default + Send>(
 
 /// What `work` makes of each of some items, which between them cover `len` values.
 pub fn each<I: Send, R: Send>(len: usize, items: Vec<I>, work: impl Fn(I) -> R + Sync) -> Vec<R> {
-    if len < LONG {
+    if !is_shared(len) {
         return items.into_iter().map(work).collect();
     }
-    let mut results: Vec<_> = items.iter().map(|_| None).collect();
-    let queue = Mutex::new(items.into_iter().zip(&mut results));
-    let next = || queue.lock().ok()?.next();
-    let help = || std::iter::from_fn(next).for_each(|(item, result)| *result = Some(work(item)));
-    // The caller takes part, so on a busy machine little is lost if the helpers come late.
-    pool().in_place_scope(|scope| {
-        (0..HELPERS).for_each(|_| scope.spawn(|_| help()));
-        help();
-    });
-    results.into_iter().flatten().collect()
-}
-
-/// Runs `work`, which uses rayon by itself, on the same threads.
-pub fn within<R: Send>(work: impl FnOnce() -> R + Send) -> R {
-    pool().install(work)
+    items.into_par_iter().map(&work).collect()
 }
 
 #[cfg(test)]
@@ -97,7 +83,8 @@ mod tests {
 
     #[test]
     fn the_parts_of_a_long_vector_keep_their_places_and_their_order() {
-        let len = LONG + 5;
+        let (_helpers, len) = (recruit(), LONG + 5);
+        assert!(is_shared(len));
         let values = make(len, |at, part| part.iter_mut().zip(at).for_each(|(v, i)| *v = i));
         assert!(read(&values, |_, part| part.to_vec()).concat().into_iter().eq(0..len));
     }

@@ -117,9 +117,9 @@ impl Digest {
     fn of_parts<'a>(parts: impl IntoIterator<Item = &'a [u8]>) -> Digest {
         let mut hasher = blake3::Hasher::new();
         for part in parts {
-            match part.len() < size_of::<f32>() * spread::LONG {
-                true => hasher.update(part),
-                false => spread::within(|| hasher.update_rayon(part)),
+            match spread::is_shared(part.len() / size_of::<f32>()) {
+                true => hasher.update_rayon(part),
+                false => hasher.update(part),
             };
         }
         Digest(*hasher.finalize().as_bytes())

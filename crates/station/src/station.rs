@@ -193,12 +193,13 @@ fn run_station(
     mut state: StateFolder,
     ready: mpsc::SyncSender<(Arc<Shared>, Option<Monitor>)>,
 ) -> Result<()> {
+    let is_large = config.genesis.settings.layout.is_large();
+    let _helpers = is_large.then(relaywood_optim::spread::recruit);
     let shared = Arc::new(Shared::new(restore_node(&mut config, me, &mut state)?));
     let _guard = StopGuard(shared.clone());
     let monitor = Monitor::start(&mut config, me, &shared)?;
 
     // A large model's arithmetic would leave its links idle, so they get threads of their own.
-    let is_large = config.genesis.settings.layout.is_large();
     let mut builder =
         if is_large { Builder::new_multi_thread() } else { Builder::new_current_thread() };
     builder.worker_threads(LINK_THREADS).thread_name("links");

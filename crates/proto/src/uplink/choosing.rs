@@ -30,6 +30,8 @@ impl Uplink {
         let lacks_donor = !situation.whole && (current.is_none() || self.has_outrun_parent(links));
         let may_return = self.may_return(now, situation);
         let trailing_lead = self.trailing_lead(now, situation, links);
+        let doubts_own_link =
+            searched < DESPERATE && self.left_silent_at.is_some_and(|at| now - at < 3 * DESPERATE);
         // A parent that lacks the seals too is about to move, and we might pick the very one that it left.
         let is_starved = |answer: &Answer| answer.pulse.rooted && answer.lead < 2;
         let defers = searched < DESPERATE / 2 && self.parents_answer(links).is_some_and(is_starved);
@@ -55,7 +57,10 @@ impl Uplink {
             let is_forgiven = !is_shunned || searched > 3 * DESPERATE;
             let (reason, blames_parent) = match trouble {
                 Some(Trouble::Orphaned) if available => ("it was the best parent in reach", false),
-                Some(Trouble::Silent) if available => ("the parent fell silent", true),
+                Some(Trouble::Silent) if available && !doubts_own_link => {
+                    self.left_silent_at = Some(now);
+                    ("the parent fell silent", true)
+                }
                 Some(Trouble::Faulty(fault)) if available => (fault, true),
                 Some(Trouble::Stalled) if available && is_ahead && is_forgiven && !defers => {
                     ("no seals came", true)

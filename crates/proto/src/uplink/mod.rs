@@ -65,6 +65,8 @@ pub(crate) struct Uplink {
     pub shunned: Shunned,
     /// Moves made because seals came too slowly. If they do not help, the slow link is our own.
     trailing_moves: u32,
+    /// When we last left a parent for its silence. If the next falls silent too, that is likely our link.
+    left_silent_at: Option<Micros>,
 }
 
 impl Uplink {
@@ -77,6 +79,7 @@ impl Uplink {
             searching_since: None,
             shunned: Shunned::default(),
             trailing_moves: 0,
+            left_silent_at: None,
         }
     }
 

@@ -30,6 +30,7 @@ pub(crate) struct Strain {
     choked_since: Option<Micros>,
     rests: u32,
     resting_until: Option<Micros>,
+    needed_until: Option<Micros>,
 }
 
 impl Strain {
@@ -90,12 +91,21 @@ impl Strain {
         self.resting_until = Some(now + (REST << self.rests.min(4)));
     }
 
-    pub fn is_choked(&self) -> bool {
-        !self.never_rests && self.choked_since.is_some()
+    /// Others' links are no better than ours, so for a while only longer rounds can help.
+    pub fn carry_on(&mut self, now: Micros) {
+        self.needed_until = Some(now + 4 * REST);
+    }
+
+    fn may_rest(&self, now: Micros) -> bool {
+        !self.never_rests && self.needed_until.is_none_or(|until| now >= until)
+    }
+
+    pub fn is_choked(&self, now: Micros) -> bool {
+        self.may_rest(now) && self.choked_since.is_some()
     }
 
     /// Whether this station should neither relay nor lead for now.
     pub fn is_resting(&self, now: Micros) -> bool {
-        !self.never_rests && self.resting_until.is_some_and(|until| now < until)
+        self.may_rest(now) && self.resting_until.is_some_and(|until| now < until)
     }
 }

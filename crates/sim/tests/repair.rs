@@ -142,3 +142,18 @@ fn nobody_goes_back_to_a_parent_that_withholds_seals() {
         }
     }
 }
+
+#[test]
+fn when_every_link_is_slow_the_council_carries_on() {
+    let until = 50 * SECOND;
+    let mut scenario = Scenario { calm_at: until, ..Scenario::quiet(16, 8) };
+    scenario.set_model(4000, 1);
+    let harm = Harm::SlowLink(0.5);
+    scenario.faults = vec![Fault { at: FAULT_AT, span: until, target: Target::All, harm }];
+    let mut world = World::new(scenario);
+    world.run_until(until - MS).unwrap();
+
+    let updates = world.record().updates.values();
+    let waiting = updates.filter(|update| update.at < until / 2 && update.fate.is_none());
+    assert_eq!(waiting.count(), 0);
+}

@@ -84,9 +84,14 @@ impl Node {
             let roster = self.chain.roster();
             let mut seats = self.chain.books().council.clone();
             seats.sort_by(|a, b| roster.link_mbit(*b).total_cmp(&roster.link_mbit(*a)));
-            let resting = self.strain.is_resting(self.now) && seats.len() > 1;
             let rests = |id: &StationId| self.links.answer(*id).is_some_and(|a| a.pulse.resting);
             let others_resting: Vec<_> = seats.iter().copied().filter(rests).collect();
+            if 2 * (others_resting.len() + usize::from(self.strain.is_resting(self.now)))
+                > seats.len()
+            {
+                self.strain.carry_on(self.now);
+            }
+            let resting = self.strain.is_resting(self.now) && seats.len() > 1;
             let mut round_trips = Vec::new();
             for peer in seats.iter().copied().chain(council.members()).filter(|id| *id != self.me) {
                 // The members' pings alone could fill a failing link.

@@ -75,7 +75,7 @@ impl Node {
             waiting: self.outbox.len() > 0,
         };
         self.children.present(self.now).for_each(|(_, child)| report.merge(&child.report));
-        if self.strain.is_choked() {
+        if self.strain.is_choked(self.now) {
             // The children's needs are our doing, and will pass when they leave.
             report.link_need = self.link_need();
         }

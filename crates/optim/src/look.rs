@@ -10,9 +10,9 @@ use crate::{Params, Step, spread};
 /// A push that was heard is likely to go on for some rounds, so it counts this many times.
 const HEARD_PERSISTENCE: f32 = 2.0;
 /// The velocity is expected to change by this many times its recent change.
-const TREND_PERSISTENCE: f32 = 0.8;
+const TREND_PERSISTENCE: f32 = 1.6;
 /// The velocity will not last, so it is followed for only this share of the time until work lands.
-const LEAD_SHARE: f32 = 0.5;
+const LEAD_SHARE: f32 = 0.4;
 /// Velocity says nothing about the far future, so a straggler looks at most this many foresights on.
 const MOST_LEAD: f32 = 4.0;
 /// A look follows a seal that moves its point by at most this share of what is allowed.

@@ -12,7 +12,7 @@ const BINS_PER_OCTAVE: f32 = 4.0;
 const LOWEST_OCTAVE: f32 = -40.0;
 const MAX_STATIONS: u32 = 1 << 24;
 /// A station makes up for much of what happens during its own step, so this share of it is lag.
-const STEP_SHARE: f32 = 0.5;
+const STEP_SHARE: f32 = 0.4;
 
 /// One station's measurements. Zero means not known yet.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -27,7 +27,7 @@ const TURNOUT_SWEEPS: f32 = 8.0;
 /// Above this turnout the rate is shared out.
 const CROWDED_TURNOUT: f32 = 1.3;
 /// The velocity's trend is taken over this many lags, if a lag is more than this many sweeps.
-const TREND_LAGS: f32 = 0.12;
+const TREND_LAGS: f32 = 0.085;
 const TREND_FROM: f32 = 3.0;
 /// However faint the gradients get, the reach per lag stays within this many times the user's rate.
 const MOST_REACH: f32 = 150.0;
@@ -74,16 +74,16 @@ struct Recipe {
 }
 
 const RELAYED: Recipe = Recipe {
-    speed: 0.19,
-    warm_up: 6.0,
-    prime: 20.0,
+    speed: 0.17,
+    warm_up: 5.2,
+    prime: 22.0,
     slowing_power: 1.0,
-    memory: 4.4,
-    memory_power: 0.75,
-    foresight: 1.4,
-    foresight_of_memory: 0.11,
-    response: 0.7,
-    refresh: 0.3,
+    memory: 4.0,
+    memory_power: 0.83,
+    foresight: 1.0,
+    foresight_of_memory: 0.15,
+    response: 0.47,
+    refresh: 0.6,
 };
 
 const LOCKSTEP: Recipe = Recipe {
@@ -212,7 +212,7 @@ impl Progress {
     /// How much of the whitening to replace now. Refreshes get rarer as the model settles.
     fn take_refresh(&mut self, per_lag: f32) -> f32 {
         let (gap, maturity) = (self.age - self.refreshed_at, 1.0 + self.age / 30.0);
-        if gap < 0.25 * maturity {
+        if gap < 0.15 * maturity {
             return 0.0;
         }
         self.refreshed_at = self.age;

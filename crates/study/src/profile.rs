@@ -50,7 +50,7 @@ impl Name {
             duration_s,
             baseline_steps: (0.3 * speedup * duration_s) as usize,
             steps_per_s: [0.3 * speedup, 4.0 * speedup],
-            delay_s: [0.04, 0.05],
+            delay_s: [0.09, 0.11],
             commit_s: 0.08,
             crashes_per_s: 0.05 / 3600.0 * speedup,
             cut_off_s: 0.0..0.0,

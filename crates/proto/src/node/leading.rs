@@ -266,6 +266,7 @@ impl Node {
         if !proposal.is_some_and(|proposal| council.propose(&proposal)) {
             council.resign();
         }
+        self.announce_schedule(schedule);
     }
 
     /// A council that can reach under a third of the roster would train on those stations' data alone,

@@ -179,16 +179,19 @@ impl Node {
         Ok(())
     }
 
-    /// Takes the deadlines that come of a change in the path inward. If they are earlier, the branch is
-    /// told at once, or its offers would miss their rounds until each station had pinged in turn.
+    /// Takes deadlines that come of a change nearer the centre.
     fn take_new_schedule(&mut self, new: Option<Schedule>) {
-        let Some(new) = new else { return };
+        let old = self.schedule;
+        self.schedule = new.or(old);
+        old.into_iter().for_each(|old| self.announce_schedule(old));
+    }
+
+    /// Tells the branch at once if keeping to the `old` schedule would do harm: its offers would miss
+    /// their rounds, or go to rounds that are now far off. Other changes wait for each station's ping.
+    pub(super) fn announce_schedule(&mut self, old: Schedule) {
+        let Some(new) = self.schedule() else { return };
         let round = new.first_open(self.now);
-        if self
-            .schedule
-            .replace(new)
-            .is_some_and(|old| new.close(round) + MARGIN < old.close(round))
-        {
+        if new.close(round) + MARGIN < old.close(round) || new.period > old.period * 5 / 4 {
             for child in self.children.iter().map(|(id, _)| id).collect::<Vec<_>>() {
                 self.send_pulse(child, None);
             }

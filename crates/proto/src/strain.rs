@@ -73,9 +73,8 @@ impl Strain {
         self.jumps.0 = 0;
     }
 
-    /// When sums wait for most of the children at once, the slow link is ours and not theirs.
-    pub fn note_children(&mut self, now: Micros, waiting: usize, children: usize) {
-        let choked = waiting >= 2 && 2 * waiting > children;
+    /// Notes whether sums are waiting for our own link. If they keep waiting, the station rests.
+    pub fn note_choking(&mut self, now: Micros, choked: bool) {
         self.choked_since = choked.then(|| self.choked_since.unwrap_or(now));
         if self.choked_since.take_if(|since| now - *since > 200 * MS).is_some() {
             self.rest(now);

@@ -239,7 +239,12 @@ impl Node {
             self.children.note_backlogs(self.now, self.period(), &self.effects);
         // A synchronous step's sums all queue at once, on any link.
         if !self.is_in_lockstep() {
-            self.strain.note_children(self.now, waiting, children);
+            // When sums wait for most of the children at once, or both inward and outward, the slow link
+            // is ours and not theirs.
+            let waits = |link| (2..u32::MAX).contains(&self.effects.backlog(link));
+            let both_ways = self.uplink.parent().is_some_and(|p| waits(Link::Out(p.station)))
+                && self.children.iter().any(|(id, _)| waits(Link::In(id)));
+            self.strain.note_choking(self.now, both_ways || waiting >= 2 && 2 * waiting > children);
         }
         if !self.is_serving() {
             self.children.release_all(&mut self.effects);

@@ -184,8 +184,8 @@ pub struct Pulse {
     pub round: Round,
     /// Whether it has the whole model and takes children.
     pub serving: bool,
-    /// Whether it has found its own link too slow for relaying.
-    pub resting: bool,
+    /// Whether its link seems too slow for relaying.
+    pub strained: bool,
     /// Its ancestors and then itself, from as near the centre as it knows.
     pub path: Vec<StationId>,
     /// Whether the path starts at the leader.

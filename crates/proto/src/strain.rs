@@ -27,6 +27,8 @@ pub(crate) struct Strain {
     /// How often the station has had to jump to newer books since it was last in step, and the length of
     /// a round at the last jump.
     jumps: (u32, Micros),
+    /// Whether the last seal showed a link too slow for relaying, be it ours or the parent's.
+    seems_slow: bool,
     choked_since: Option<Micros>,
     rests: u32,
     resting_until: Option<Micros>,
@@ -50,8 +52,9 @@ impl Strain {
         let falls_behind = self.gauge.is_queueing() && time > period;
         // Longer rounds hide the trouble, but a station with such a link should take on no children.
         let is_slow = childless && time > (2 * planned).max(period / 4).max(NOISE);
+        self.seems_slow = falls_behind || is_slow;
         // Entries may be slow because the leader's link is, and then the members must stay fit to lead.
-        if (falls_behind || is_slow) && (route == Route::Tree || self.is_resting(now)) {
+        if self.seems_slow && (route == Route::Tree || self.is_resting(now)) {
             self.rest(now);
         }
     }
@@ -101,6 +104,11 @@ impl Strain {
 
     pub fn is_choked(&self, now: Micros) -> bool {
         self.may_rest(now) && self.choked_since.is_some()
+    }
+
+    /// Whether the station rests, or may have to.
+    pub fn is_strained(&self, now: Micros) -> bool {
+        self.is_resting(now) || self.seems_slow && self.may_rest(now)
     }
 
     /// Whether this station should neither relay nor lead for now.

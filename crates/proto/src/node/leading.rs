@@ -84,7 +84,9 @@ impl Node {
             let roster = self.chain.roster();
             let mut seats = self.chain.books().council.clone();
             seats.sort_by(|a, b| roster.link_mbit(*b).total_cmp(&roster.link_mbit(*a)));
-            let rests = |id: &StationId| self.links.answer(*id).is_some_and(|a| a.pulse.resting);
+            let rests = |id: &StationId| {
+                self.links.answer(*id).is_some_and(|a| a.pulse.strained && !a.pulse.serving)
+            };
             let others_resting: Vec<_> = seats.iter().copied().filter(rests).collect();
             if 2 * (others_resting.len() + usize::from(self.strain.is_resting(self.now)))
                 > seats.len()

@@ -113,7 +113,7 @@ impl Node {
             edge: guest.child.as_ref().map(|child| child.edge),
             round: self.chain.round(),
             serving: self.is_serving(),
-            resting: self.is_resting(),
+            strained: self.strain.is_strained(self.now) && self.leadership.is_none(),
             path,
             rooted,
             schedule: self

@@ -52,7 +52,7 @@ impl Uplink {
                 at >= now - searched && (!last_resort || is_fed || searched >= DESPERATE && of_use);
             let better = current_place.is_none_or(|current| place < current) && !last_resort;
             let is_shunned = self.shunned.get(now, station).is_some();
-            let healthy = pulse.rooted && !is_shunned;
+            let healthy = pulse.rooted && !pulse.strained && !is_shunned;
             // A parent that withholds seals has them all, and would always look like the way out.
             let is_forgiven = !is_shunned || searched > 3 * DESPERATE;
             let (reason, blames_parent) = match trouble {

@@ -21,6 +21,8 @@ const IDLE: Micros = 8 * SECOND;
 const ABSENT: Micros = SECOND;
 /// What a child's deadline leaves, beyond the delays measured, for adding its parcel to the rest.
 pub(crate) const MARGIN: Micros = 3 * MS;
+/// The most that it leaves for uneven delays, unless rounds are long.
+const MOST_SPARE: Micros = 300 * MS;
 /// A link with this many bulk messages waiting gets no more until some have left.
 const MAX_BACKLOG: u32 = 8;
 
@@ -98,7 +100,10 @@ impl Guest {
         }
         // A guest that is told to aim beyond the horizon sends no parcel that could correct the figure.
         let parcel = self.ping_delays.quantile(0.5)? + extra.min(8 * ours.period);
-        let delay = self.ping_delays.allowance()?.max(parcel);
+        // A missed round costs one loop. Leaving early enough for any stall would cost more, every time.
+        let rounds = if layout.fragments > 1 { 9 } else { 3 };
+        let most = self.ping_delays.quantile(0.25)? + MOST_SPARE.max(rounds * ours.period);
+        let delay = self.ping_delays.allowance()?.max(parcel).min(most);
         Some(Schedule { at: ours.at - delay - MARGIN - layout.busy_time(), ..ours })
     }
 }

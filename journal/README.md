@@ -20,6 +20,7 @@ are from the code of the time. [results.md](results.md) has the latest ones.
 - [restarts-on-the-council.md](restarts-on-the-council.md): Raft, on disks that may be old
 - [a-slow-leader.md](a-slow-leader.md): a slow disk or link at the centre, and where a failover's time goes
 - [slow-links-and-crowded-machines.md](slow-links-and-crowded-machines.md) and [slow-disks.md](slow-disks.md)
+- [gauges.md](gauges.md): measuring a slow link rather than its queue
 - [operator.md](operator.md): orders, the close of a run, and recovery
 - [census.md](census.md): how any station answers for the whole run
 
@@ -32,6 +33,7 @@ are from the code of the time. [results.md](results.md) has the latest ones.
 
 **Hostile stations**
 
+- [sponsors.md](sponsors.md): why a partly trusted station no longer waits at a repair
 - [norm-bound.md](norm-bound.md), [budgets.md](budgets.md) and [flip-defence.md](flip-defence.md)
 
 **Scale, and real models**

@@ -33,5 +33,4 @@ Holding rounds short while the horizon is far did not cure that: one of two runs
 deliveries of up to 85 s. Nor did making such a leaf wait ten windows before it returns to its planned parent
 (three of three broke it, at 55 to 82 s; not kept). Seals arrive in bursts of twenty, so leaves leave good
 parents for "no seals came" or "seals came too slowly", and every move costs them all the open rounds. Nothing
-was lost or duplicated in any of these runs. **This is open.** The likely cure is for the old sponsor to say
-which round it last took, so that the new one need not wait for the horizon.
+was lost or duplicated in any of these runs. [sponsors.md](sponsors.md) has the cure.

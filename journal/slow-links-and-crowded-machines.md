@@ -25,7 +25,9 @@ so the spared members stayed left out and nothing committed. Now everyone is nee
 **The trade-off.** One trusted station on a bad link lengthens everyone's rounds, up to tenfold. The
 alternative is to let it fall behind for ever, which breaks promise 1. Steps are not slowed, but lag is.
 
-**Still poor.** A *leader* capped at 0.25 Mbit is replaced in 0.5 s, but then takes about 3 s to find a
+[gauges.md](gauges.md) replaced the measurement since.
+
+**Still poor then.** A *leader* capped at 0.25 Mbit is replaced in 0.5 s, but then takes about 3 s to find a
 parent and trails by up to 8 s before the rounds have lengthened enough.
 
 ## The crowded machine
@@ -37,6 +39,13 @@ So trouble made work, and the work fell on the relays and the council. Now:
 - an answer that was nearly taken for silence doubles the slack, which wears off over 90 s;
 - with no leader anywhere, a search widens with the logarithm of time, and asks one member at a time;
 - a leaf pings 2.5 times a second while seals come on time.
+
+That was not enough for a machine that is really full. Each station gets an equal share of it, so the leader
+gets as little as an idle leaf. 640 stations on 6 cores sealed 23 rounds in 70 s, and ended at 23%. We went
+looking for wasted work, and the profile was flat. What helped was in the lab: a station's share now follows
+the number that it serves (`affcd89`), as if each had a machine that suits it. The same stations then sealed
+382 rounds in 50 s, ended at 71%, and kept every promise, at 80% of their pace. That is one run each, and it
+takes a privileged user. On 3 cores, before the change, they never found a leader.
 
 ## On separate machines
 

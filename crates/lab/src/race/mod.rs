@@ -8,7 +8,6 @@ use std::path::Path;
 use std::{fmt, fs};
 
 use anyhow::{Context, Result};
-use relaywood_proto::Lockstep;
 use serde::Serialize;
 
 use crate::baselines::{Baselines, MARGIN, Outcome};
@@ -21,6 +20,8 @@ pub use series::Series;
 
 /// The rival gets this many times as long as its plan should take, so that it is sure to finish.
 const SPARE_TIME: f64 = 1.1;
+/// A long plan is cut short at this many times the steps in which it should reach the mark.
+const SPARE_STEPS: f64 = 1.4;
 /// The rival's norm bound, against ours.
 const RIVAL_BOUND: f32 = 100.0;
 
@@ -90,9 +91,9 @@ fn race(scenario: &Scenario, out: &Path, tell: impl Fn(&dyn fmt::Display)) -> Re
     let course = Course { briefing: &founding.briefing, task, mlp, batch: scenario.model.batch };
     let trials = rival::search(&course, scenario.baseline_steps(), mark);
 
-    let plan = rival::dependable(&trials, mark);
+    let chosen = rival::dependable(&trials, mark);
     let options = Options { baseline: false, ..Options::new(out.join("synchronous")) };
-    let theirs = crate::run(&in_lockstep(scenario, &founding, &ours, plan), &options)?;
+    let theirs = crate::run(&in_lockstep(scenario, &founding, &ours, chosen), &options)?;
     tell(&theirs);
     let synchronous_step_s = theirs.sweep_s();
     let mut runners = vec![
@@ -124,13 +125,14 @@ fn in_lockstep(
     scenario: &Scenario,
     founding: &Founding,
     ours: &Report,
-    plan: Lockstep,
+    chosen: &Trial,
 ) -> Scenario {
     let step_s = slowest_step_s(founding) + ours.sweep_s() + ours.delivery_s();
     let mut rival = scenario.clone();
     rival.name += "-synchronous";
-    rival.duration_s = (SPARE_TIME * step_s * f64::from(plan.steps)).ceil();
-    rival.protocol.lockstep = Some(plan);
+    let needed = chosen.steps_to_mark.map_or(f64::INFINITY, |steps| SPARE_STEPS * f64::from(steps));
+    rival.duration_s = (SPARE_TIME * step_s * needed.min(chosen.plan.steps.into())).ceil();
+    rival.protocol.lockstep = Some(chosen.plan);
     // One of its steps covers dozens of our rounds, so our norm bound would hold it back.
     rival.limits.norm_bound = Some(RIVAL_BOUND * founding.briefing.genesis.settings.norm_bound);
     rival

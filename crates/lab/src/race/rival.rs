@@ -35,10 +35,10 @@ pub struct Course<'a> {
 
 /// The plan for the real run. The very fastest often ends a hair above the mark, by luck that a real
 /// run would not repeat. So it is the fastest of those that end clear of it, if there is one.
-pub fn dependable(trials: &[Trial], mark: f32) -> Lockstep {
+pub fn dependable(trials: &[Trial], mark: f32) -> &Trial {
     let clear = trials.iter().find(|trial| trial.accuracy >= mark + CLEARANCE);
     let finest = trials.iter().max_by(|a, b| a.accuracy.total_cmp(&b.accuracy));
-    clear.or(finest).expect("a search tries at least one plan").plan
+    clear.or(finest).expect("a search tries at least one plan")
 }
 
 /// One plan, and how it did.

@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use relaywood_optim::Sample;
 use relaywood_proto::{
-    Digest, EdgeId, Entry, Event, Genesis, Incarnation, Keys, Lane, Link, MS, Message, Micros,
-    Node, NodeConfig, Output, Parcel, Ping, PublicKey, Roster, Round, Settings, Signature, Station,
-    StationId, Terms, Trust, UpdateId, Vector, Verdict, founding_writes,
+    Condition, Digest, EdgeId, Entry, Event, Genesis, Incarnation, Keys, Lane, Link, MS, Message,
+    Micros, Node, NodeConfig, Output, Parcel, Ping, PublicKey, Roster, Round, Settings, Signature,
+    Station, StationId, Terms, Trust, UpdateId, Vector, Verdict, founding_writes,
 };
 
 const LEN: usize = 64;
@@ -56,16 +56,20 @@ fn genesis() -> Genesis {
     Genesis::new("bench".into(), settings, roster, &[1.0; LEN], |_| true)
 }
 
+fn start_node() -> Node {
+    let genesis = Arc::new(genesis());
+    let disk = founding_writes(&genesis, SPONSOR);
+    let mut read = |file| {
+        disk.iter().filter(|write| write.file == file).flat_map(|w| w.records.clone()).collect()
+    };
+    let (keys, weights) = (Box::new(TrustingKeys), Some(&[1.0; LEN][..]));
+    let config = NodeConfig { genesis, me: SPONSOR, seed: 1, keys, weights };
+    Node::new(config, &mut read, 0).unwrap()
+}
+
 impl Bench {
     fn new() -> Bench {
-        let genesis = Arc::new(genesis());
-        let disk = founding_writes(&genesis, SPONSOR);
-        let mut read = |file| {
-            disk.iter().filter(|write| write.file == file).flat_map(|w| w.records.clone()).collect()
-        };
-        let (keys, weights) = (Box::new(TrustingKeys), Some(&[1.0; LEN][..]));
-        let config = NodeConfig { genesis, me: SPONSOR, seed: 1, keys, weights };
-        let node = Node::new(config, &mut read, 0).unwrap();
+        let node = start_node();
         let mut bench = Bench { node, now: 0, sealed: vec![], rejected: 0, pulses: 0, hang_ups: 0 };
         bench.connect();
         bench.wait(50);
@@ -206,4 +210,13 @@ fn a_leaf_that_floods_is_hung_up_on_and_quarantined() {
     assert!(bench.pulses - before <= 1024 && bench.hang_ups >= 99);
     bench.wait(3);
     assert!(bench.is_quarantined());
+}
+
+#[test]
+fn a_census_is_not_called_complete_while_the_station_itself_would_seem_silent() {
+    let mut node = start_node();
+    assert!(!node.watch());
+    while node.poll_output().is_some() {}
+    assert!(node.watch());
+    assert_ne!(node.sighting(SPONSOR).condition, Condition::Silent);
 }

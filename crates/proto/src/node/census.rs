@@ -27,7 +27,9 @@ impl Node {
     /// whether they have arrived. Until they have, stations outside this branch may seem silent.
     pub fn watch(&mut self) -> bool {
         self.census.watch(self.now);
-        self.census.complete || self.path().0.len() == 1
+        // A viewer can come before the first pass, when even this station has no note.
+        let has_own_note = self.census.vitals(self.me).is_some();
+        has_own_note && (self.census.complete || self.path().0.len() == 1)
     }
 
     /// What is known here of a station. It is current for this branch, and for all the others only

@@ -2,9 +2,10 @@
 
 The gradients are noise, and a step's computing is a sleep. Everything else is real. It measures a
 sweep, Relaywood's memory and its share of the trainer's time, and then kills and wipes stations.
-At full size it takes about 45 GB of memory, 20 GB of disk and an hour.
+At full size it takes about 45 GB of memory, 20 GB of disk and a quarter of an hour. To wipe the leaf
+takes three quarters more, and so is a run of its own.
 
-    python bench/large_model.py --layers 32
+    python bench/large_model.py [--wipe-leaf]
 """
 
 import argparse
@@ -174,6 +175,10 @@ class Run:
 
 def main(args: argparse.Namespace, run: Run) -> None:
     run.wait(lambda: all(station.now.get("applied") for station in run.stations))
+    if args.wipe_leaf:
+        run.measure("warming up", args.sweeps / 10)
+        run.crash(LEAF, wipe=True)
+        return run.measure("afterwards", args.sweeps / 4)
     run.measure("warming up", args.sweeps)
     run.measure("at 0.3 steps/s", args.sweeps)
     run.stations[LEAF].pace(4)
@@ -182,16 +187,17 @@ def main(args: argparse.Namespace, run: Run) -> None:
     for host, wipe in [(0, False), (LEAF, False), (1, True)]:
         run.crash(host, wipe)
     run.measure("afterwards", args.sweeps / 4)
+    for station in run.stations:
+        station.kill()
     disk = [sum(f.stat().st_size for f in s.folder.glob("state/**/*")) for s in run.stations]
     print("\nstate on disk, bytes a parameter:", *(f"{size / run.parameters:.1f}" for size in disk))
-    run.crash(LEAF, wipe=True)
-    run.measure("in the end", args.sweeps / 4)
 
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--layers", type=int, default=32, help="each has 12.6M parameters")
     parser.add_argument("--sweeps", type=float, default=1, help="the length of a measurement")
+    parser.add_argument("--wipe-leaf", action="store_true", help="time only the wiped leaf")
     parser.add_argument("--station", type=Path, help=argparse.SUPPRESS)
     args = parser.parse_args()
     if args.station:

@@ -27,3 +27,12 @@ station's. glibc keeps a pool for each thread, so the first copy was freed and n
 
 Loading on the station's own thread gave 12.3 to 14.6. A different allocator, or `malloc_trim`, would
 have been decisions made for the user's whole process, and were not tried.
+
+## The creep
+
+A longer run reached 16.1 after twenty minutes. At 76M parameters, `mallinfo2` showed the memory in use to be level
+from the second sweep on, while free space inside the heap grew to 4 to 7 bytes a parameter. Each seal replaces a
+fragment, and sums that are kept for catching up settle in the holes.
+
+So the Python station now calls `malloc_trim` every 5 s, on its helper thread. It only hands back pages that are
+already free. At 76M, after five sweeps, 16.0 to 19.4 bytes a parameter became 14.6 to 15.9.

@@ -11,7 +11,7 @@ a slow link and doubled the round, and offers missed their rounds, each miss cos
 ## Options
 
 Moving the arithmetic to other threads would remove the cause, but the node would stop being one
-deterministic state machine that the simulator can replay. Not built.
+deterministic state machine that the simulator can replay. Not built then; [averaging.md](averaging.md) has how it was done later.
 
 Instead every timeout and deadline allows for `Layout::busy_time`, a quarter of a second here and zero
 for small models. Against a sweep of 150 s it costs nothing. Sweeps then took 13.8 to 15.2 s, and at 403M

@@ -10,6 +10,8 @@ use crate::{Params, Step, spread};
 
 /// Past the first layer, inputs beyond this many add less and less to the L2 penalty.
 const WIDE: f32 = 64.0;
+/// Features with a smaller mean square than this add less to it too.
+const FAINT: f32 = 0.5;
 /// The rounding error is kept in a byte, in this part of a grid step.
 const ERROR_UNIT: f32 = 1.0 / 254.0;
 /// A gradient shows only one direction of the curvature, so its change is counted a little over.
@@ -140,11 +142,16 @@ impl Learner {
 
     fn penalise_and_whiten(&self, sum: &mut [f32], steps: f32) {
         let Some(Look { weights, whitener, step, .. }) = &self.seen else { return };
+        // Faint features need large weights to have the same effect.
+        let strength = whitener.input_energy().map_or(1.0, |energy| (energy / FAINT).min(1.0));
         for (strip, inputs) in whitener.strips() {
             // More features give more ways to overfit. A wider hidden layer gives far fewer.
             let inputs = inputs as f32;
-            let counted =
-                if strip.start == 0 { inputs } else { inputs.min((WIDE * inputs).sqrt()) };
+            let counted = if strip.start == 0 {
+                inputs * strength
+            } else {
+                inputs.min((WIDE * inputs).sqrt())
+            };
             let decay = steps * step.decay_per_input * counted;
             if decay != 0.0 {
                 let pairs = sum[strip.clone()].iter_mut().zip(&weights[strip]);

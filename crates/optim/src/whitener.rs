@@ -122,6 +122,20 @@ impl Whitener {
         firsts.map(|block| (block.strip.clone(), block.row_len))
     }
 
+    /// The mean square of the first strip's inputs, if its bias comes next. A weight's gradient is its
+    /// bias's times its input, so their energies give it away.
+    pub(crate) fn input_energy(&self) -> Option<f32> {
+        let (mut strips, mut packed) = (self.strips(), self.covariances.iter());
+        let ((weights, inputs), (bias, width)) = (strips.next()?, strips.next()?);
+        let mut energy = 0.0;
+        for block in self.blocks.iter().take_while(|block| block.strip == weights) {
+            let entries = triangle(block.columns.len()).zip(&mut packed);
+            energy += entries.filter(|((at, mirror), _)| at == mirror).map(|(_, v)| v).sum::<f32>();
+        }
+        let ratio = energy / packed.next()? / inputs as f32;
+        (width == 1 && bias.len() * inputs == weights.len() && ratio.is_normal()).then_some(ratio)
+    }
+
     /// Whitens a gradient in place. A typical one keeps its length.
     pub(crate) fn apply(&self, gradient: &mut [f32]) {
         let (len, mut rest, mut strips) = (gradient.len(), gradient, Vec::new());
@@ -255,6 +269,16 @@ mod tests {
         }
         // Its true share of the covariance is 25 in 56.
         assert!((0.35..0.7).contains(&whitener.covariances[0]), "{}", whitener.covariances[0]);
+    }
+
+    #[test]
+    fn the_size_of_the_inputs_shows_against_the_bias() {
+        let energy = |shapes: &[[usize; 2]]| {
+            let whitener = Whitener::new(shapes, 6).unwrap();
+            whitener.refreshed(&[1, -1, 2, -2, 10, 20], 1.0).unwrap().input_energy()
+        };
+        assert!((energy(&[[2, 2], [2, 1]]).unwrap() - 0.01).abs() < 1e-6);
+        assert_eq!(energy(&[[2, 2], [1, 2]]), None);
     }
 
     #[test]

@@ -22,7 +22,9 @@ fn size(settings: &Settings, roster: &Roster) -> usize {
     let default = match relays {
         0..3 => 1,
         3..8 => 3,
-        8..48 => 5,
+        8..16 => 5,
+        // Where links allow, seven: three members are often neighbours in the tree, and fail together.
+        16..48 if settings.layout.fragments > 1 => 5,
         _ => 7,
     };
     settings.council_size.map_or(default, |size| size as usize).clamp(1, relays.max(1))

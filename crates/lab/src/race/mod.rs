@@ -93,12 +93,16 @@ fn race(scenario: &Scenario, out: &Path, tell: impl Fn(&dyn fmt::Display)) -> Re
 
     let chosen = rival::dependable(&trials, mark);
     let options = Options { baseline: false, ..Options::new(out.join("synchronous")) };
-    let theirs = crate::run(&in_lockstep(scenario, &founding, &ours, chosen), &options)?;
+    let rival = in_lockstep(scenario, &founding, &ours, chosen);
+    let theirs = crate::run(&rival, &options)?;
     tell(&theirs);
     let synchronous_step_s = theirs.sweep_s();
+    // When its time is up, our own rules take over for the drain. That is not held against it.
+    let last_step_s = rival.duration_s - synchronous_step_s;
+    let in_step = theirs.curve().iter().copied().take_while(|(at_s, _)| *at_s < last_step_s);
     let mut runners = vec![
         Runner::new("Relaywood", true, ours.curve().to_vec(), mark),
-        Runner::new("synchronous", true, theirs.curve().to_vec(), mark),
+        Runner::new("synchronous", true, in_step.collect(), mark),
     ];
     let best = rival::curve(&course, trials[0].plan);
     let others = virtual_curves(scenario, &founding, &baselines, &best, synchronous_step_s);

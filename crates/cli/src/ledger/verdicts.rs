@@ -5,7 +5,7 @@ use std::path::Path;
 
 use anyhow::Result;
 use relaywood_proto::{Entry, Excerpt, StationId, UpdateId, Verdict};
-use relaywood_station::record::{Applied, Coverage, each_verdict, has_accepted, refusal_reason};
+use relaywood_station::record::{Coverage, Ruling, each_verdict, has_accepted, refusal_reason};
 use serde_json::json;
 
 use super::{Kind, Ledger, range};
@@ -24,8 +24,9 @@ impl Ledger {
         saved: Option<&Excerpt>,
     ) -> Result<()> {
         let mut found = 0;
-        let coverage = each_verdict(record, |at_us, seal, entry| -> Result<()> {
-            if origin.is_some_and(|origin| origin != entry.id.origin) || !self.wants(seal, entry) {
+        let coverage = each_verdict(record, |ruling| -> Result<()> {
+            if origin.is_some_and(|origin| origin != ruling.entry.id.origin) || !self.wants(&ruling)
+            {
                 return Ok(());
             }
             if found % PAGE_LEN == 0 {
@@ -35,7 +36,7 @@ impl Ledger {
                 writeln!(out, "ROUND\tTIME (UTC)\tORIGIN\tUPDATE\tVERDICT\tAGE\tWHY")?;
             }
             found += 1;
-            self.verdict_line(out, at_us, seal, entry)
+            self.verdict_line(out, ruling)
         })?;
         match self.update {
             Some(id) if found == 0 && self.round.is_none() && self.verdict.is_none() => {
@@ -50,33 +51,27 @@ impl Ledger {
         Ok(())
     }
 
-    fn wants(&self, seal: &Applied, entry: &Entry) -> bool {
+    fn wants(&self, Ruling { round, entry, .. }: &Ruling) -> bool {
         let kind = match entry.verdict {
             Verdict::Full => Kind::Full,
             Verdict::DownWeighted { .. } => Kind::DownWeighted,
             Verdict::Refused { .. } => Kind::Refused,
         };
         self.update.is_none_or(|id| id == entry.id)
-            && self.round.as_ref().is_none_or(|rounds| rounds.contains(&seal.round.0))
+            && self.round.as_ref().is_none_or(|rounds| rounds.contains(&round.0))
             && self.verdict.is_none_or(|wanted| wanted == kind || wanted == Kind::Any)
     }
 
-    fn verdict_line(
-        &self,
-        out: &mut dyn Write,
-        at_us: u64,
-        seal: &Applied,
-        entry: &Entry,
-    ) -> Result<()> {
-        let (Entry { id, verdict }, round) = (*entry, seal.round);
+    fn verdict_line(&self, out: &mut dyn Write, ruling: Ruling) -> Result<()> {
+        let Ruling { at_us, round, terms, entry: Entry { id, verdict } } = ruling;
         let (name, age) = (verdict.name(), verdict.age());
         let reason = match verdict {
             Verdict::Full => None,
-            Verdict::DownWeighted { .. } => seal.terms.map(|terms| {
+            Verdict::DownWeighted { .. } => terms.map(|terms| {
                 let (bound, weight) = (terms.staleness_bound, terms.weight(verdict));
                 format!("older than the bound of {bound} sweeps, so weighted by {weight:.3}")
             }),
-            Verdict::Refused { .. } => Some(refusal_reason(seal.terms)),
+            Verdict::Refused { .. } => Some(refusal_reason(terms)),
         };
         let origin = id.origin;
         if self.json {

@@ -19,7 +19,7 @@ use relaywood_proto::{
 use serde::{Deserialize, Serialize};
 
 pub use self::query::{
-    Coverage, SealedSequences, each_verdict, has_accepted, refusal_reason, saved_books,
+    Coverage, Ruling, SealedSequences, each_verdict, has_accepted, refusal_reason, saved_books,
 };
 pub use self::reader::Reader;
 pub(crate) use self::recorder::Recorder;

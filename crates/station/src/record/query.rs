@@ -1,5 +1,6 @@
 //! Asking a station's folder what became of updates. The station may be running, or not.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::path::Path;
 
@@ -11,7 +12,8 @@ use crate::{Error, Result, disk};
 
 /// Why a round with these terms refused an update.
 pub fn refusal_reason(terms: Option<Terms>) -> String {
-    format!("older than the limit of {} sweeps", terms.map_or(0, |terms| terms.refuse_after))
+    let known = |terms: Terms| format!("older than the limit of {} sweeps", terms.refuse_after);
+    terms.map_or("older than the limit then in force".into(), known)
 }
 
 /// What a search of a record came across, besides the verdicts that it was looking for.
@@ -34,6 +36,10 @@ impl Coverage {
         std::mem::replace(&mut self.seals[place], mark) != mark
     }
 
+    fn has(&self, round: Round) -> bool {
+        self.seals.get(round.0 as usize).is_some_and(|mark| *mark != 0)
+    }
+
     /// The newest round in the record.
     pub fn last_round(&self) -> Round {
         Round(self.seals.len().saturating_sub(1) as u64)
@@ -50,21 +56,52 @@ impl Coverage {
     }
 }
 
-/// Shows `visit` every verdict in a record once, with its seal and the time at which that was applied.
+/// One update's verdict, as a record has it.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Ruling {
+    /// When the station learnt of it.
+    pub at_us: u64,
+    /// The round that gave it.
+    pub round: Round,
+    /// That round's terms, unless the station skipped its seal.
+    pub terms: Option<Terms>,
+    /// The update and the verdict.
+    pub entry: Entry,
+}
+
+/// Shows `visit` every verdict in a record once. Those on the station's own updates in rounds that it
+/// skipped come last.
 pub fn each_verdict<E: From<Error>>(
     record: &Path,
-    mut visit: impl FnMut(u64, &Applied, &Entry) -> Result<(), E>,
+    visit: impl FnMut(Ruling) -> Result<(), E>,
 ) -> Result<Coverage, E> {
-    let mut coverage = Coverage::default();
-    for line in Reader::open(record)? {
-        match line.map(|line| (line.at_us, line.fact)) {
+    let facts = Reader::open(record)?.map(|line| line.map(|line| (line.at_us, line.fact)));
+    each_verdict_in(facts, visit)
+}
+
+fn each_verdict_in<E>(
+    facts: impl Iterator<Item = Result<(u64, Fact)>>,
+    mut visit: impl FnMut(Ruling) -> Result<(), E>,
+) -> Result<Coverage, E> {
+    let (mut coverage, mut own) = (Coverage::default(), BTreeMap::new());
+    for fact in facts {
+        match fact {
             Ok((at_us, Fact::Applied(seal))) if coverage.admit(&seal) => {
-                seal.manifest.iter().try_for_each(|entry| visit(at_us, &seal, entry))?;
+                let Applied { round, terms, .. } = *seal;
+                let ruling = |entry: &Entry| Ruling { at_us, round, terms, entry: *entry };
+                seal.manifest.iter().map(ruling).try_for_each(&mut visit)?;
+            }
+            Ok((at_us, Fact::Settled { id, outcome: Some((round, verdict)) }))
+                if !coverage.has(round) =>
+            {
+                own.insert(id, Ruling { at_us, round, terms: None, entry: Entry { id, verdict } });
             }
             Ok(_) => {}
             Err(error) => coverage.damage.push(error),
         }
     }
+    // A restart may have gone through those rounds after all.
+    own.into_values().filter(|ruling| !coverage.has(ruling.round)).try_for_each(visit)?;
     Ok(coverage)
 }
 
@@ -147,6 +184,20 @@ mod tests {
                 of_incarnation("0000000b", 0, vec![])
             ]
         );
+    }
+
+    #[test]
+    fn an_origin_lists_its_refusal_once_though_it_skipped_the_seal() {
+        let id = UpdateId { origin: StationId(0), incarnation: Incarnation(1), sequence: 4 };
+        let (round, verdict) = (Round(900), Verdict::Refused { age: 450 });
+        let settled = |at_us| Ok((at_us, Fact::Settled { id, outcome: Some((round, verdict)) }));
+        let mut listed = Vec::new();
+        let list = |ruling: Ruling| -> Result<()> {
+            listed.push((ruling.round, ruling.entry));
+            Ok(())
+        };
+        each_verdict_in([settled(1), settled(2)].into_iter(), list).unwrap();
+        assert_eq!(listed, [(round, Entry { id, verdict })]);
     }
 
     #[test]

@@ -157,3 +157,9 @@ fn when_every_link_is_slow_the_council_carries_on() {
     let waiting = updates.filter(|update| update.at < until / 2 && update.fate.is_none());
     assert_eq!(waiting.count(), 0);
 }
+
+#[test]
+fn a_run_of_thirty_two_seals_on_without_three_of_its_members() {
+    let silence = longest_silence(Target::Members(3), CUT_OFF, 0, 1);
+    assert!(silence <= 3 * SECOND, "{silence}");
+}

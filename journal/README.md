@@ -45,4 +45,5 @@ are from the code of the time. [results.md](results.md) has the latest ones.
 **Testing**
 
 - [what-the-simulator-found.md](what-the-simulator-found.md) and [removing-rules.md](removing-rules.md)
+- [unseen-scenarios.md](unseen-scenarios.md): random scenarios, what they found, and what still fails
 - [audit.md](audit.md) and [lab-network.md](lab-network.md)

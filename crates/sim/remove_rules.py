@@ -2,6 +2,7 @@
 """Removes each safety rule of rules.toml in turn, and says which checker notices.
 
 The patches go to a temporary copy of the workspace, so the product has no switch for any of them.
+The exit status is 1 if a removal goes unnoticed.
 """
 
 import argparse
@@ -15,6 +16,7 @@ from pathlib import Path
 
 SIM = Path(__file__).resolve().parent
 ROOT = SIM.parents[1]
+FIRST_SEEDS = 200
 # Rebuilding takes longer than most searches.
 BUILD = {"CARGO_PROFILE_RELEASE_INCREMENTAL": "true", "CARGO_PROFILE_RELEASE_DEBUG": "false"}
 
@@ -31,22 +33,28 @@ def patched(rule: dict, proto: Path) -> dict[Path, str]:
 
 
 def search(copy: Path, seeds: int, threads: int) -> str:
-    """The first objection from the seeds, and the directed tests that fail."""
+    """The first objection: from a few seeds, from the directed tests, or from many seeds."""
 
     def cargo(command: str, *arguments: str) -> subprocess.CompletedProcess[str]:
         line = ["cargo", command, "-q", "--release", "-p", "relaywood-sim", *arguments]
         return subprocess.run(line, cwd=copy, env=os.environ | BUILD, capture_output=True, text=True)
 
+    def sweep(count: int, *options: str) -> str:
+        limits = [f"--threads={threads}", "--max-failures=1"]
+        run = cargo("run", "--", "run", str(count), *limits, *options)
+        return " ".join([*options, run.stdout.splitlines()[0]]) if run.returncode else ""
+
+    def directed() -> str:
+        test = cargo("test", "--no-fail-fast", "--test=council", "--test=rules")
+        failed = [line.split()[1] for line in test.stdout.splitlines() if line.startswith("---- ")]
+        if test.returncode and not failed:
+            sys.exit(test.stderr)
+        return ", ".join(sorted(failed))
+
     build = cargo("build")
     if build.returncode:
         sys.exit(build.stderr)
-    run = cargo("run", "--", "run", str(seeds), f"--threads={threads}", "--max-failures=1")
-    objection = run.stdout.splitlines()[0] if run.returncode else f"none in {seeds} seeds"
-    test = cargo("test", "--no-fail-fast", "--test=council", "--test=rules")
-    failed = [line.split()[1] for line in test.stdout.splitlines() if line.startswith("---- ")]
-    if test.returncode and not failed:
-        sys.exit(test.stderr)
-    return f"{objection} | {', '.join(sorted(failed)) or 'none'}"
+    return sweep(FIRST_SEEDS) or directed() or sweep(seeds, "--upheaval") or sweep(seeds)
 
 
 def main() -> None:
@@ -63,6 +71,7 @@ def main() -> None:
     if options.check:
         return
 
+    unnoticed = 0
     with tempfile.TemporaryDirectory() as folder:
         copy = Path(folder)
         shutil.copytree(ROOT / "crates", copy / "crates")
@@ -73,9 +82,12 @@ def main() -> None:
             originals = {path: path.read_text() for path in files}
             for path, text in files.items():
                 path.write_text(text)
-            print(f"| {rule['name']} | {search(copy, options.seeds, options.threads)} |", flush=True)
+            objection = search(copy, options.seeds, options.threads)
+            unnoticed += not objection
+            print(f"| {rule['name']} | {objection or 'NOTHING'} |", flush=True)
             for path, text in originals.items():
                 path.write_text(text)
+    sys.exit(1 if unnoticed else 0)
 
 
 if __name__ == "__main__":

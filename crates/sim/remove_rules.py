@@ -7,6 +7,7 @@ The exit status is 1 if a removal goes unnoticed.
 
 import argparse
 import os
+import re
 import shutil
 import subprocess
 import sys
@@ -45,11 +46,11 @@ def search(copy: Path, seeds: int, threads: int) -> str:
         return " ".join([*options, run.stdout.splitlines()[0]]) if run.returncode else ""
 
     def directed() -> str:
-        test = cargo("test", "--no-fail-fast", "--test=council", "--test=rules")
-        failed = [line.split()[1] for line in test.stdout.splitlines() if line.startswith("---- ")]
+        test = cargo("test", "--no-fail-fast", "--test=council", "--test=rules", "--test=repair")
+        failed = re.findall(r"thread '(\w+)'.* panicked at .*\n(.*)", test.stdout)
         if test.returncode and not failed:
             sys.exit(test.stderr)
-        return ", ".join(sorted(failed))
+        return "; ".join(f"{name}: {message}" for name, message in sorted(failed))
 
     build = cargo("build")
     if build.returncode:

@@ -17,6 +17,8 @@ use crate::{Happening, World};
 pub enum Attack {
     /// Its values are far over the cap.
     Inflate,
+    /// They are only just over it, and within what it may have saved of its budget.
+    Overreach,
     /// It names another station's update that is waiting, instead of its own.
     Forge,
     /// It names one of its updates again: one that is sealed, or that it has only just offered.
@@ -29,8 +31,14 @@ pub enum Attack {
 
 impl Attack {
     /// Every attack.
-    pub const ALL: [Attack; 5] =
-        [Attack::Inflate, Attack::Forge, Attack::Repeat, Attack::TwoParents, Attack::Ambush];
+    pub const ALL: [Attack; 6] = [
+        Attack::Inflate,
+        Attack::Overreach,
+        Attack::Forge,
+        Attack::Repeat,
+        Attack::TwoParents,
+        Attack::Ambush,
+    ];
 }
 
 /// What the liar remembers.
@@ -69,6 +77,14 @@ impl World {
             Attack::Inflate => {
                 let len = self.record.layout.len(self.record.layout.fragment_of(parcel.round));
                 let sum = Vector(vec![1 << 24; len]);
+                (parcel.checksum, parcel.sum) = (sum.checksum(), sum.pack());
+            }
+            Attack::Overreach => {
+                let Some(chain) = self.node(me).map(|node| node.chain()) else { return };
+                let Some(terms) = chain.terms(parcel.round) else { return };
+                let len = chain.layout().len(chain.layout().fragment_of(parcel.round));
+                let each = 1.1 * terms.cap_steps(chain.roster().size()) / (len as f64).sqrt();
+                let sum = Vector(vec![each.ceil() as i32; len]);
                 (parcel.checksum, parcel.sum) = (sum.checksum(), sum.pack());
             }
             Attack::Forge => {

@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use relaywood_proto::{Event, File, MS, Micros, Relaying, SECOND, StationId, Trust};
+use relaywood_proto::{Event, File, MS, Micros, Node, Relaying, SECOND, StationId, Trust};
 use relaywood_sim::{Attack, Fault, Happening, Harm, Loss, Scenario, Target, World};
 
 /// The share of honest offers that miss their rounds, from ten seconds into a run until thirty.
@@ -162,5 +162,42 @@ fn rounds_lengthen_until_healthy_stations_meet_a_tight_limit() {
         (scenario.settings.staleness_bound, scenario.settings.refuse_after) = limits;
         let tally = World::new(scenario).run().unwrap();
         assert!(4 * (tally.down_weighted + tally.refused) < tally.accepted, "{tally:?}");
+    }
+}
+
+/// Far from the leader, a copy for the next round goes inward before the first has been sealed.
+#[test]
+fn a_liar_at_the_end_of_a_long_arm_spoils_no_sum_by_repeating_itself() {
+    let mut scenario = Scenario::quiet(12, 2);
+    (scenario.settings.min_diameter, scenario.settings.round_ms) = (10, Some(100));
+    (scenario.near_delay, scenario.far_delay) = (30 * MS, 30 * MS);
+    scenario.settings.council_size = Some(3);
+    scenario.machines.iter_mut().for_each(|machine| machine.step = 50 * MS);
+    scenario.machines[11].trust = Trust::Partial;
+    // It is soon in quarantine, so its first lies have to fall in the time that is measured.
+    scenario.machines[11].joins_at = 10 * SECOND;
+    scenario.liar = Some((StationId(11), Attack::Repeat));
+    for seed in 0..4 {
+        assert_eq!(missed_share(Scenario { seed, ..scenario.clone() }), 0.0, "seed {seed}");
+    }
+}
+
+/// The parent answers every ping, and has every seal. Only their absence tells against it.
+#[test]
+fn an_only_child_leaves_a_parent_that_passes_on_no_seals() {
+    let mut scenario = Scenario { calm_at: 20 * SECOND, ..Scenario::quiet(14, 2) };
+    (scenario.settings.min_diameter, scenario.settings.council_size) = (12, Some(1));
+    let mut world = World::new(scenario);
+    world.run_until(5 * SECOND).unwrap();
+    let has_one_child = |(_, node): &(_, &Node)| node.status().children == 1;
+    let (parent, _) = world.nodes().filter(has_one_child).last().unwrap();
+    let target = Target::Stations(vec![parent]);
+    world
+        .inject(Fault { at: 5 * SECOND, span: 15 * SECOND, target, harm: Harm::Withhold })
+        .unwrap();
+    world.run_until(8 * SECOND).unwrap();
+    for (id, node) in world.nodes() {
+        let behind = world.record().round().since(node.chain().round());
+        assert!(behind < 10, "station {id} is {behind} rounds behind");
     }
 }

@@ -102,7 +102,8 @@ impl Guest {
         let parcel = self.ping_delays.quantile(0.5)? + extra.min(8 * ours.period);
         // A missed round costs one loop. Leaving early enough for any stall would cost more, every time.
         let rounds = if layout.fragments > 1 { 9 } else { 3 };
-        let most = self.ping_delays.quantile(0.25)? + MOST_SPARE.max(rounds * ours.period);
+        let most = self.ping_delays.quantile(0.25).max(self.ping_delays.lately())?
+            + MOST_SPARE.max(rounds * ours.period);
         let delay = self.ping_delays.allowance()?.max(parcel).min(most);
         Some(Schedule { at: ours.at - delay - MARGIN - layout.busy_time(), ..ours })
     }

@@ -28,6 +28,7 @@ are from the code of the time. [results.md](results.md) has the latest ones.
 
 - [whitening.md](whitening.md), [speed-not-rate.md](speed-not-rate.md) and [weight-decay.md](weight-decay.md): the optimiser
 - [look-ahead.md](look-ahead.md): none, DANA, or a forecast for each station
+- [stale-gradients.md](stale-gradients.md): what limited the race, and four changes that took 40% off it
 - [link-bound-learning.md](link-bound-learning.md): staggered fragments and local steps
 - [task-and-baselines.md](task-and-baselines.md): what we are measured against
 

@@ -39,3 +39,16 @@ At the synchronous rate it falls to chance, and no look-ahead saves it. Of the 7
 Relaywood's +4.6, a lower rate gives 58, DANA at its best rate 5 more, and the rest is whitening, long momentum
 and the forecast together. So the rate is the rescue, and the look-ahead is the speed. With a memory shorter
 than the lag, as here, DANA is the better forecast; ours assumes that the velocity lasts.
+
+**Again, with today's constants** (16c9198; `relaywood-study lag --seeds 7,8,9`). Final points from the baseline:
+
+| | no look-ahead | DANA | own forecast |
+| --- | --- | --- | --- |
+| plain momentum, at the synchronous rate | −64.6, −66.8, −64.5 | the same | the same |
+| at 1/16 of it | −6.0, −17.1, −13.7 | −1.6, −2.9, −3.2 | |
+| at 1/64 | −8.8, −6.8, −7.9 | −8.1, −5.9, −6.7 | |
+| Relaywood's own rate, momentum and whitening | +3.1, +2.0, +2.3 | +3.9, +2.7, +3.0 | +5.1, +3.6, +3.2 |
+| its seconds to the pass mark | 493, 556, 493 | 294, 404, 318 | 107, 148, 137 |
+
+Of the 69 points from chance to Relaywood, a lower rate gives 57 and the rest of the optimiser 10. The look-ahead
+gives only 1.5, but makes the run 3.9 times as quick.

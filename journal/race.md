@@ -3,7 +3,7 @@
 ![Accuracy against time](../docs/race.svg)
 
 ```sh
-relaywood lab race scenarios/race.toml
+relaywood lab race scenarios/race.toml --set seed=21     # and again with --no-faults
 ```
 
 The question is how soon real stations' models come within a point of the baseline and stay there.
@@ -12,26 +12,32 @@ own speed, with their churn.
 
 ## Results
 
-The code was that of `e84be45`, but for a small change to `replica.rs`. Two races ran at a time, on 32
-cores that were busy with other work. That slows our loop, and hardly touches a step of 3.5 s.
+The code is that of `4941082`, and no tuning had seen these seeds. The three races ran side by side (`--seeds 1`
+each) on 32 otherwise idle cores. That is a little against us: in one comparison our run took 41.0 s beside two
+others and 37.6 s alone, while the rival's step of 3.5 s hardly notices.
 
 | seconds to the mark (ratio) | Relaywood | synchronous, real | its best virtual run, at the real pace | the same, free network | plain SGD, free network |
 | --- | --- | --- | --- | --- | --- |
-| seed 1 | 68.6 | 154.0 (**2.25**) | 127.4 (1.86) | 119.7 (1.74) | 575 (8.4) |
-| seed 1, no faults | 77.7 | 160.7 (**2.07**) | 126.6 (1.63) | 119.7 (1.54) | 575 (7.4) |
-| seed 2 | 67.5 | not finished | | | |
-| seed 3 | 71.6 | not finished | | | |
+| seed 21 | 37.2 | 143.9 (**3.87**) | 127.4 (3.42) | 122.0 (3.28) | 524 (14.1) |
+| seed 22 | 61.4 | 155.8 (**2.54**) | 154.0 (2.51) | 146.0 (2.38) | 597 (9.7) |
+| seed 23 | 44.3 | 145.3 (**3.28**) | 144.4 (3.26) | 136.5 (3.08) | 506 (11.4) |
+| seed 21, no faults | 33.3 | 137.4 (**4.13**) | 127.4 (3.83) | 122.0 (3.67) | 524 (15.8) |
+| seed 22, no faults | 54.9 | 159.9 (**2.91**) | 154.0 (2.80) | 146.0 (2.66) | 597 (10.9) |
+| seed 23, no faults | 37.1 | 150.2 (**4.05**) | 144.4 (3.90) | 136.5 (3.68) | 506 (13.7) |
 
-Gossip ended at 68.7% and RelaySGD at 50.5%, against a mark of 77.7%. Relaywood ended at 80.6% and the
-rival at 78.5%. Every check of the audit held in all of these runs.
+Gossip ended 11 to 17 points under the mark, and RelaySGD 26 to 32. Relaywood ended 2.5 to 3.2 above it with
+churn. Every check of the audit held in all twelve runs.
 
-**The target of 2 is met narrowly, on one seed. The aim of 4 is not.** Against the luckiest of the 26
-plans that the search tried, the ratio is under 2. The curves are nearly flat at the mark, so the times
-are noisy: the run with no faults was the slower of ours, and the two real rivals took about 30 s more
-than the same plan did in virtual time. The rivals for seeds 2 and 3 were stopped before they finished.
-In the study's virtual time, three seeds gave 50 to 59 s against 136 to 157 s.
+**The target of 2 is met on the worst seed, against every form of the rival. The aim of 4 is not**, with churn.
+The curves are nearly flat at the mark, so the times are noisy. All three runs with churn were 4 to 7 s slower
+than those without. Each had only one to three crashes, and we have not shown that those are the reason. Seed 22
+is the slowest of the nine that we ran with this recipe; the other six took 36 to 43 s.
 
-On `starved.toml` (seed 1) Relaywood reached the mark at 75.2 s, with the busy machine holding its
+Before [the changes to the optimiser](stale-gradients.md), at `e84be45`, seeds 1 to 3 took 68.6, 67.5 and 71.6 s,
+and the rival 154.0 s on the first (2.25). With no faults those seeds now take 38.4, 35.8 and 37.7 s (`16c9198`).
+
+The slow links' race has not been run again in full. Relaywood alone now reaches the mark there in 37.5 s (seed 12, with the recipe of `283c3ff`).
+At `e84be45`, on `starved.toml` (seed 1), Relaywood reached the mark at 75.2 s, with the busy machine holding its
 stations to 85% of their pace. The real rival, with our coding, took 223.8 s (2.98). A bf16 ring, at
 4.6 s a step, would take 849 s (11.3). But an earlier search had found a plan that such a ring would
 finish in 531 s, so the search can stop at a poor local best, and **the ratio to quote is 7.1**. The
@@ -41,13 +47,14 @@ was only 3.9. On a free network synchronous training takes 6 s, since the links 
 ## Why it is not 4
 
 The fastest station is 13 times as quick as the slowest, but every station counts equally, so the slow
-ones' gradients are needed whatever the others do. And the optimiser that makes us quick is the rival's
-too: it needs 36 steps where plain SGD needs 173. Of the 8.4 times over plain SGD, 4.8 is the optimiser
-and 1.7 is asynchrony. The network costs the rival only 0.2 s of its 3.5 s step.
+ones' gradients are needed whatever the others do. If they were not stale at all, the study says that we would
+take about a quarter less. And most of the optimiser is the rival's too: it needs 37 to 44 steps where plain SGD
+needs over 150. Of the 11 times over plain SGD on the middle seed, 3.7 is the optimiser and 3.1 is asynchrony. The
+network costs the rival only 0.2 s of its 3.5 s step.
 
 ## How the rival was nearly weakened
 
-The first three of these made us look better.
+All but the last of these made us look better.
 
 - **Our norm bound held it back.** One of its steps covers dozens of our rounds. With that bound and a
   less tuned recipe it needed 53 steps instead of 36, and the first race gave a ratio of 3.15 (59.8 s
@@ -60,6 +67,9 @@ The first three of these made us look better.
 - **Our own defences attacked it.** On `starved.toml` a step's eight sums queue at once. Relays took that
   for a choked link, the leader resigned again and again, and steps stalled for up to 73 s. It now takes
   1.1 s a step there, about as long as one of our sweeps.
+- **Stopping it early sank it.** To save time, a long plan is cut short at 1.4 times the steps that it should
+  need. Our own rules then take over for the drain, and on two seeds of three that knocked a model which had long
+  passed back under the mark: "never". Its curve now ends with its own last step.
 - **The handover at the end** sealed a burst of empty rounds, which sent leaves to new sponsors and left
   two updates waiting at the end of the drain.
 

@@ -1,5 +1,7 @@
 # Scheduling the speed, not the rate
 
+The constants have since been refitted: [stale-gradients.md](stale-gradients.md) has the newer times.
+
 **Problem.** A rate worked out from the user's hint is only as good as the hint. Our eleven tasks' best
 rates run from 0.025 to 1.6, and the default is 0.1. Whitening changes the gradient's scale besides.
 

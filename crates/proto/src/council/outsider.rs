@@ -34,10 +34,9 @@ impl Outsider {
 }
 
 impl Council {
-    /// Gives up the seat. The members that remain have the committed entries, so those are dropped.
-    pub fn leave(mut self, effects: &mut Effects) -> Outsider {
-        let (standing, applied) = (self.standing(), self.log().applied.clone());
-        self.raft.mut_store().compact(applied.position.index, applied.round);
+    /// Gives up the seat. The entries stay, since a later seat may need them to rebuild the model.
+    pub fn leave(self, effects: &mut Effects) -> Outsider {
+        let standing = self.standing();
         let records = self.log().records();
         effects.replace(File::Council, records.clone());
         Outsider { records, standing }

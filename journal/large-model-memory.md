@@ -36,3 +36,5 @@ fragment, and sums that are kept for catching up settle in the holes.
 
 So the Python station now calls `malloc_trim` every 5 s, on its helper thread. It only hands back pages that are
 already free. At 76M, after five sweeps, 16.0 to 19.4 bytes a parameter became 14.6 to 15.9.
+At 403M it was level at 12 to 14.5 over 20 sweeps, but one station's peak was still 16.02. Without the call, the
+stations were at 13.5 to 15.4 after five.

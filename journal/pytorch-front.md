@@ -70,3 +70,11 @@ the check that bystanders keep their pace: 68% during the faults, against 85% ot
 The first runs were on a machine with 30 times more runnable threads than cores, and with an earlier
 optimiser. They sealed under half the rounds, and ended at 94.40 and 92.5. The first of them also broke
 the delivery bound.
+
+At `4941082`, from a fresh clone, with seeds 9101 to 9109. DDP gave the same figures as before.
+
+| seeds | load average on 32 cores | crop yield | digits | checks |
+| --- | --- | --- | --- | --- |
+| 9101 to 9103 | 500 to 900 | 97.53, 97.60, 98.32 | 97.2, 96.3, 97.1 | all held |
+| 9104 to 9106 | 300 to 400 | 98.35, 98.27, 98.35 | not run | all three failed bystanders' pace: 43 to 53% during faults, 73 to 78% otherwise |
+| 9107 to 9109 | on cores of their own | 98.40, 98.42, 98.42 | 97.3, 97.1, 97.1 | all held |

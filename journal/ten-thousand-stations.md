@@ -21,6 +21,16 @@ run, which fits. Beside a fragment of a million parameters that is 3%, so it was
 The leader's processor time was not measured: nodes take none in the simulator. Handling 10,000
 messages a second is the figure to check on a real one.
 
+## Again, at 8fcd808
+
+| stations | depth, median and greatest | leader's children | updates a round | sealed manifest | leader in, out (Mbit/s) | leader's messages/s | median station in (Mbit/s) |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 10,000 | 3, 4 | 101 | 1,876 | 2,373 B | 3.5, 24 | 5,615 | 0.24 |
+
+One run, of 15 rounds in the two seconds, with every station under the leader. It took 374 s of processor and
+25 GB. The leader sends a fifth of what it did. The likely cause is that unsealed sums now go outward only
+where the seal is far off ([relaying.md](relaying.md)); that was not measured apart.
+
 ## What had to change
 
 Planning the tree tried every relay for every station, and every station plans it twice at its start.

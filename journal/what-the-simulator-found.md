@@ -2,18 +2,23 @@
 
 The protocol met the simulator before it met a socket, and passed 196 of its first 200 seeds. No seed
 has found an update counted twice or a wrong sum. One bug lost accepted updates, at the close of a run.
-One seed forked a run, and showed a limit that had not been written down. The rest stopped or starved
+Three seeds forked a run or were about to: one showed a limit that had not been written down, and two
+were bugs. The rest stopped or starved
 a cluster for good, or for longer than the 60 s allowed. Most needed two or three faults at once.
 
-Each seed below failed at the time and is in `crates/sim/tests/seeds.rs`, though it takes another course
-now.
+Each seed below failed at the time. The ordinary ones that were fixed are in `crates/sim/tests/seeds.rs`,
+though they take other courses now. The [upheavals](../docs/simulator.md#the-world) were added after 3214, because
+ordinary seeds so seldom move a seat among old disks. Their first 20,000 gave four panics and a fork. After
+the fixes, 30,000 of them passed at 7ab3af8, and so did ordinary seeds 200,000 to 229,999.
 
 ## Lost or wrong
 
 | seed | symptom | cause | fix |
 | --- | --- | --- | --- |
 | 2493, 2582 | The run closed with an accepted update unsealed | The leader took a few empty rounds to mean that nothing waited. An update can wait longer than that for room under the cap | Reports say whether anything waits. After the operator's order to finish, such a claim is honoured for 40 s, as a liar could make it for ever |
-| 14026 | Two seals for round 1 | The run was founded with one member and grew to three. The founder's disk was rolled back to when it was the only voter | None. With its peers out of reach it cannot tell this from its first start. It is a documented limit, and seeds now keep no copy of a disk from that time |
+| 14026 | Two seals for round 1 | The run was founded with one member and grew to three. The founder's disk was rolled back to when it was the only voter | None. With its peers out of reach it cannot tell this from its first start. It is a documented limit, and seeds now keep no copy of a disk from that time. It has since been [narrowed](restarts-on-the-council.md#the-lone-founder) |
+| 3214 | A leader with a log that lacked ten seals; in a directed test, two seals for one round | A member that lost its seat erased its log, and members with old logs took that for the one lost disk | It keeps the log |
+| upheaval 13554 | Two seals for round 4 | A member with an old disk voted again before the entries that it had fetched were synced | It waits for the sync |
 
 ## The council
 
@@ -29,6 +34,8 @@ now.
 | 4150 | A leader that could commit nothing | Its one follower needed a fragment, and had newer books than its parent | Look for another donor |
 | 4520 | Two healthy voters, and no leader | One had missed two removals, and waited for answers from the old voters | Use the voters of whoever knows most |
 | 30760 | Three voters, one wiped, and no leader | The third's promotion had committed, but commit marks were saved only with the next entry | Save that mark at once |
+| 48079 | Three members, and no vote for over a minute | The log that set their floor was wiped. They wait eight election timeouts for it, and the timeout had been fitted to one stall of their disks. With no leader, nothing was written to correct it | A member with no leader times its disk every second while it seems slow |
+| upheaval 576 | Panic in the Raft library | A new leader committed its predecessor's proposal to remove it, and led on | It steps down at once |
 | 1360 | The lead passed back and forth | The operator had dismissed two members, and each handed over to the other | Other leavers go before the leader |
 
 Reading the first of these showed that a dead voter was removed before its successor joined, which took a
@@ -69,10 +76,20 @@ At 3c0b55d, six of seeds 0 to 99,999 failed. Five are fixed:
 
 ## Still open
 
-At fd90133, **99,999 of seeds 0 to 99,999 pass** (`relaywood-sim run 100000`, 9 minutes on 15 threads), with
-41.9 million accepted updates, 1.3 million faults and 130,000 lost disks. In seed 48079, a council of three
-restarts, one member is wiped before it has recovered, and none earns its vote back. Sealing stops; nothing is
-sealed wrongly. The cause is not known.
+At fd90133, 99,999 of seeds 0 to 99,999 passed, and 48079 did not. At 8fcd808 a sweep was stopped after
+seeds 0 to 49,999, of which five failed. None lost an update or sealed anything wrongly.
+
+| seed | symptom | cause | fix |
+| --- | --- | --- | --- |
+| 6370, 45687 | A station misses a dozen rounds in a row | In 6370, after a jump of a clock, the cap on a child's deadline still came from pings before the jump. 45687 was not traced, and passes with the same fix | The cap follows the latest pings (8167b70) |
+| 32419, 41216 | Sealing stops for good | The fix for 3214 dropped a leaver's committed entries, though its checkpoints were older. Seated again, left as the only voter and restarted, it could not rebuild the model | It keeps the entries too (968277c) |
+| 42907 | A station misses its rounds for two seconds | A member deep in the tree has each seal from Raft before its parent has it. It offers at the very horizon, and the parent does not know yet that the round is open | **None.** It ends when the window grows |
+
+**One directed test is kinder than it looks.** A message that `Harm::Withhold` drops is never reported as sent,
+so a culprit with several children takes its own link for slow, and lets them go. With that corrected,
+`nobody_goes_back_to_a_parent_that_withholds_seals` fails: a leaf moves under the culprit 9.7 s into the
+fault. The culprit's children there were members, which have their seals from Raft and so stay away from it for
+only 5 s at first. The correction has not been made, as it needs a change to the protocol with it.
 
 ## Where the simulator was wrong
 

@@ -116,6 +116,8 @@ pub enum Harm {
     FullDisk,
     /// The station answers pings and votes, and sends no parcel or seal along the tree.
     Withhold,
+    /// The same, but the station believes that they have left, and so sees no queue.
+    Swallow,
     /// The station's clock leaps forward by the fault's span.
     ClockJump,
     /// Some of the station's connections are reset.

@@ -25,6 +25,8 @@ pub(crate) struct Host {
     /// Whether, while no process runs, the machine is off the network too.
     pub silent: bool,
     pub withholds_until: Micros,
+    /// Whether the node is told that those have left.
+    pub swallows: bool,
 }
 
 /// What does not.
@@ -274,6 +276,10 @@ impl World {
         };
         let has_sum = matches!(message, Message::Parcel(_) | Message::Sealed { .. });
         if has_sum && self.now() < self.hosts[me.index()].withholds_until {
+            let (now, swallows) = (self.now(), self.hosts[me.index()].swallows);
+            if let Some(process) = self.process(me).filter(|_| swallows) {
+                process.node.handle_sent(process.clock.read(now), link);
+            }
             return Ok(());
         }
         self.tamper(me, link, &mut message)?;

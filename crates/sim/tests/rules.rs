@@ -192,9 +192,7 @@ fn an_only_child_leaves_a_parent_that_passes_on_no_seals() {
     let has_one_child = |(_, node): &(_, &Node)| node.status().children == 1;
     let (parent, _) = world.nodes().filter(has_one_child).last().unwrap();
     let target = Target::Stations(vec![parent]);
-    world
-        .inject(Fault { at: 5 * SECOND, span: 15 * SECOND, target, harm: Harm::Withhold })
-        .unwrap();
+    world.inject(Fault { at: 5 * SECOND, span: 15 * SECOND, target, harm: Harm::Swallow }).unwrap();
     world.run_until(8 * SECOND).unwrap();
     for (id, node) in world.nodes() {
         let behind = world.record().round().since(node.chain().round());

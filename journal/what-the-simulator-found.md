@@ -86,10 +86,10 @@ seeds 0 to 49,999, of which five failed. None lost an update or sealed anything 
 | 42907 | A station misses its rounds for two seconds | A member deep in the tree has each seal from Raft before its parent has it. It offers at the very horizon, and the parent does not know yet that the round is open | **None.** It ends when the window grows |
 
 **One directed test is kinder than it looks.** A message that `Harm::Withhold` drops is never reported as sent,
-so a culprit with several children takes its own link for slow, and lets them go. With that corrected,
+so a culprit with several children takes its own link for slow, and lets them go. With `Harm::Swallow`, which does report them,
 `nobody_goes_back_to_a_parent_that_withholds_seals` fails: a leaf moves under the culprit 9.7 s into the
 fault. The culprit's children there were members, which have their seals from Raft and so stay away from it for
-only 5 s at first. The correction has not been made, as it needs a change to the protocol with it.
+only 5 s at first. That test still uses `Withhold`, as the cure is a change to the protocol.
 
 ## Where the simulator was wrong
 

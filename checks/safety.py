@@ -218,6 +218,7 @@ def norm_bound(run: Run) -> Finding:
         "largest_step": max(filter(None, steps), default=0),
         "reads": len(reads),
         "largest_read_within_a_round": max((m for _, k, m in reads if k <= 1), default=0),
+        "largest_read": max((moved for _, _, moved in reads), default=0),
         "wild_gradients": sum(1 for story in run.stories for _ in run.diary(story, "wild")),
     }
     return found

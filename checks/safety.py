@@ -170,7 +170,12 @@ def refusals_visible(run: Run) -> Finding:
         is_shown = is_gone and any(name in listed for listed in run.listed)
         found.require(is_shown, f"the refusal of {name} is not shown at its origin")
     for story in run.stories:
-        due = sum(len(run.seals[n]["refused"]) for n in run.seals.keys() & story["kept_rounds"])
+        kept = run.seals.keys() & story["kept_rounds"]
+        due = sum(len(run.seals[number]["refused"]) for number in kept)
+        # An origin shows its own even if it skipped the round.
+        due += sum(
+            refused[n].round not in kept for n in refused.keys() & story["own_refusals_listed"]
+        )
         shown = story["refusals_listed"]
         found.require(shown == due, f"station {story['number']} shows {shown} of {due} refusals")
     found.figures = {"refused": len(refused), "shown_at_origin": len(at_origins)}

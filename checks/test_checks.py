@@ -147,6 +147,11 @@ def a_refusal_is_hidden(run):
     seal["refused"].append({"id": seal["full"].pop(), "age": 999})
 
 
+@caught_by(safety.refusals_visible, "station 0 shows")
+def a_station_omits_a_refusal(run):
+    run.stories[0]["refusals_listed"] -= 1
+
+
 @caught_by(safety.books_kept, "miscounts")
 def the_ledger_miscounts(run):
     run.ledgers[1][0]["updates"]["full"] += 1

@@ -33,10 +33,31 @@ data, baseline and checker. [docs/promises.md](../docs/promises.md) has the resu
    **A cut left four of seven seats in one region** for good. Both were addressed in `a671d43`.
 5. A deployed station's record could not be printed, and a Python station could not take up an
    invitation. Hence `relaywood history` and `relaywood join`.
-6. **Not fixed: delivery can miss its limit**, by up to 3.5 s, with a slow disk under the leader or while
-   a leaf waits for a new sponsor. The last pass had no miss, but its slow disk was not the leader's.
+6. **Delivery missed its limit**, by up to 3.5 s, with a slow disk under the leader or while a leaf waited
+   for a new sponsor. Addressed in `d72145b` and `c2062f1`.
 7. **Not explained:** on a machine with a load of 250, a rehearsal's council of five, with two just
    killed, sealed almost nothing for the 4 s before the next fault, and its new leader stood down.
+
+### With the second schedule
+
+Each of the first four passes found something new.
+
+8. **Healing a cut made rounds 25 times as long**, for 24 s, and 1,985 updates were late by up to 27 s. Two
+   hundred stations each replayed 450 sums, which filled the machines' links. Fixed in `5f2129a` and `844915c`.
+   The first guess was the rule for slow links, again. But the lengths were powers of 1.5, which is the
+   limit on growth from a long loop.
+9. **An image moved 11 trainers' weights by 5.3 to 5.5**, between reads that `status()` put at most a round
+   apart. `94dbc18` made it report the model's round, and not that of the books. **The jump is still
+   there**, and the docs now count an image as all the seals that it replaces. Gliding to it was rejected,
+   since a trainer would work at a wrong place and claim a fresh base.
+10. **Alarms with no attacker** tied every leaf for half of the run, and 29 then waited 4.8 s for sponsors that
+    they had no need to change. Addressed in `a6b5a89` and `72b7e83`. One such alarm came in the next pass.
+11. **After a stall of a second on a slow disk, stations offered 40 rounds ahead**, and five updates were
+    0.05 s late. Fixed in `c44f092`. The stalls themselves remain, and were not traced.
+12. **An origin did not list 69 of its own refusals**, as it had skipped those rounds. Its record had them,
+    and other stations listed them. Fixed in `8fcd808`.
+13. **Not fixed:** in one pass, a region still held four of the seven seats 20 s after a cut had healed. It
+    had three 10 s later. Losing that region meanwhile would have paused sealing.
 
 ## Changes to the checker
 
@@ -52,8 +73,20 @@ data, baseline and checker. [docs/promises.md](../docs/promises.md) has the resu
     only `judge` applies it.
   - Some doctorings depended on the real run's figures. They are now made up whole.
 
-On separate machines, the schedule, the seed and the limits were never changed. One start was abandoned
+- Before the second schedule, the promises were listed afresh, and five checks were added.
+  - `acceptance`: a station that accepted nothing would have passed every other check.
+  - `faults_bit`: so would a fault that missed its aim, or did nothing.
+  - `health`, `offices`, and `export` against the final model: the docs claim these.
+- After finding 12, a station's count of refusals must include its own from rounds that it skipped. Someone
+  who did not write that change found it as strict. A line that is printed twice is still not noticed.
+
+The seed, the workload and the limits were never changed. The first schedule's exact times had not been kept,
+so the second was rebuilt from its faults and their lengths. It adds a slow disk under the leader, aims
+four faults at the leader, and makes the leader's power cut silent. One start of the first was abandoned
 after a minute, because the witness could not read the stations' metrics.
+
+A trial of the deployment, with 24 stations on three machines, failed the pace check once, at 94.6%. That
+fault fell while a wild trainer's steps were being left out, which is probably why. The check was left as it is.
 
 ## Other tests that were changed
 

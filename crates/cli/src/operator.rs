@@ -280,7 +280,9 @@ fn finish(mut operator: Operator, after: Option<Duration>) -> Result<()> {
         std::thread::sleep(Duration::from_millis(250));
         operator.refresh()?;
     }
-    println!("The run has closed. Each station writes model.safetensors in its folder.");
+    println!(
+        "The run has closed. `relaywood run` writes model.safetensors in each station's folder."
+    );
     Ok(())
 }
 

@@ -32,3 +32,10 @@ At `59bf55f`, with the stations' files in memory, every check held, the delivery
 updates had their verdicts, and the models were identical, at 81.5%. Delivery took 1.0 s at p99 and 4.2 s at worst.
 After 4, 16 and 29 minutes, the largest station's memory was 23.7, 26.4 and 25.2 MB, and the median's 18.0,
 18.3 and 18.2. The state stayed under 1.7 MB, and the record again grew by 6 MB an hour.
+
+## The third run
+
+At `4941082`, with the files in memory, on a machine that was full for much of the time. Every check held. All
+500,219 updates had their verdicts, through 530 kills. Delivery took 0.6 s at p99 and 2.0 s at worst, and the
+longest repair 0.8 s. The median station's memory stayed at 14.4 MB. The largest's was 18.8, 19.5 and 20.0 MB after
+7, 19 and 29 minutes. The state stayed near 1.6 MB, and the record grew by 6 MB an hour.

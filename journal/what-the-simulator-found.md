@@ -85,6 +85,12 @@ seeds 0 to 49,999, of which five failed. None lost an update or sealed anything 
 | 32419, 41216 | Sealing stops for good | The fix for 3214 dropped a leaver's committed entries, though its checkpoints were older. Seated again, left as the only voter and restarted, it could not rebuild the model | It keeps the entries too (968277c) |
 | 42907 | A station misses its rounds for two seconds | A member deep in the tree has each seal from Raft before its parent has it. It offers at the very horizon, and the parent does not know yet that the round is open | **None.** It ends when the window grows |
 
+At 968277c, **99,998 of seeds 0 to 99,999 pass** (`relaywood-sim run 100000`, 6 minutes on 24 threads), with
+41.4 million accepted updates, 1.4 million faults and 130,000 lost disks. Neither failure loses an update or stops
+the run. One is 42907. In 70462, a station that has had no seals for a minute cuts an update only every 4 s, by
+design, and is then partitioned; the checker wants one within 2.4 s. Why the checker took it for a station at work
+is not traced, and neither side has been changed.
+
 **One directed test is kinder than it looks.** A message that `Harm::Withhold` drops is never reported as sent,
 so a culprit with several children takes its own link for slow, and lets them go. With `Harm::Swallow`, which does report them,
 `nobody_goes_back_to_a_parent_that_withholds_seals` fails: a leaf moves under the culprit 9.7 s into the

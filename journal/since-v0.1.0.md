@@ -42,3 +42,23 @@ by 0.2. A station takes 3 MB more memory.
 ends within a point of the synchronous baseline, and 2 to 4 points behind Relaywood.
 
 Nothing here measures faults, which is where most of the work between the two commits went.
+
+## Again, at `8fcd808`
+
+The same command with `--set duration_s=90`, in turns on a 32-core virtual machine. The baseline then has 108
+steps, so these times cannot be compared with those above. The machine's host was not quiet: it kept v0.1.0's runs
+waiting for 395, 329 and 19 core-seconds.
+
+| | v0.1.0, seed 21 | 22 | 23 | 8fcd808, seed 21 | 22 | 23 |
+| --- | --- | --- | --- | --- | --- | --- |
+| accuracy, % | 82.50 | 77.48 | 80.11 | 84.27 | 77.87 | 80.99 |
+| **time to the pass mark, s** | 40.8 | 17.0 | 15.3 | 13.1 | 14.8 | 12.8 |
+| delivery, median, ms | 348 | 290 | 272 | 236 | 228 | 236 |
+| delivery, p99, ms | 3,599 | 1,002 | 567 | 527 | 400 | 565 |
+| processor time, median station, s | 1.67 | 1.67 | 1.59 | 1.19 | 0.99 | 1.16 |
+| traffic, median station, kB/s | 108 | 121 | 125 | 84 | 82 | 86 |
+| memory, median station, MB | 15.4 | 15.3 | 15.1 | 13.6 | 13.6 | 13.7 |
+| audit | **194 late** | held | held | held | held | held |
+
+The pass mark comes 13% and 16% sooner on the two seeds where v0.1.0 ran well. Processor time and traffic are down
+by 31%, and memory by 11%. These runs show no gain in p99: it follows the host's waits, and is level on seed 23.

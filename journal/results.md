@@ -4,40 +4,70 @@
 relaywood lab run scenarios/NAME.toml --set seed=N --out DIR
 ```
 
-These are all the runs of these scenarios that were finished on `59bf55f`, with `deep` from `f3de2b4`, four
-small fixes earlier, and once more on the latest code. That run's p99 is worse, and we have not found out why. In every one the models were identical, and no update was lost or duplicated.
+These are all the full runs that were made on the last few commits. In every one the audit held, the models were
+identical, and no update was lost or duplicated. Only `harrowgate` and `deep` wrote to a real disk; the rest kept
+their files in memory. Most shared a 32-core machine with other work, so their times are worse than an idle one's.
 
-`deep` had 24 idle cores to itself. The others shared 32 cores, up to a dozen runs at once, and those marked †
-ran while that machine had no idle time at all. Only `harrowgate` and `deep` wrote to a real disk; the rest kept
-their files in memory.
+## On the final protocol, `968277c`
+
+`harrowgate` 5 and 6 had 16 cores to themselves, while the test suite ran on the others. Seeds 1 to 3 ran all at
+once, which put 1,920 stations on one disk. `starved` got only 55% of its pace.
 
 | scenario, seed | accuracy | baseline | pass mark, s | delivery p99, s | in faults, s | longest repair, s | audit |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| harrowgate 1 † | 80.75 | 78.67 | 91 | 3.98 | 3.54 | 0.72 | **40 updates late** |
-| harrowgate 2 † | 79.56 | 78.28 | 194 | 8.99 | 8.64 | 1.30 | **2,580 late** |
-| harrowgate 3 | 81.79 | 80.07 | 43 | 0.62 | 0.56 | 0.31 | held |
-| deep 1 | 80.15 | 76.99 | 37 | 1.26 | 1.39 | 0.53 | held |
-| deep 2 | 81.07 | 78.10 | 29 | 1.51 | 1.70 | 0.51 | held |
-| deep 3 | 81.63 | 78.15 | 30 | 0.96 | 1.47 | 0.54 | held |
-| deep 1, on `fd90133` | 80.65 | 76.99 | 35 | 2.19 | 1.65 | 0.48 | held |
-| outages 1 † | 80.78 | 78.90 | 86 | 1.11 | 0.93 | 0.76 | held |
-| outages 2 † | 81.27 | 79.12 | 92 | 1.00 | 1.22 | 0.80 | held |
-| outages 3 † | 82.02 | 80.44 | 78 | 1.14 | 1.02 | 0.76 | held |
-| lag 1 † | 79.46 | 75.87 | 185 | 9.41 | | | held |
-| lag 2 † | 80.19 | 76.39 | 179 | 9.87 | | | held |
-| lag 3 † | 80.88 | 77.04 | 162 | 9.52 | | | held |
-| starved 1 † | **37.12** | 80.99 | never | 209 | | | **collapsed**; see below |
-| starved 2 | 83.27 | 82.00 | 86 | 0.49 | | | held |
-| starved 3 | 83.16 | 81.72 | 65 | 0.49 | | | held |
-| hostile 1 † | 79.84 | 78.08 | 57 | 2.48 | 2.86 | 2.31 | **51 late** |
+| harrowgate 5 | 79.53 | 76.81 | 30 | 0.74 | 0.76 | 0.28 | held |
+| harrowgate 6 | 78.16 | 74.63 | 23 | 0.74 | 0.75 | 0.32 | held |
+| deep 4 | 78.58 | 75.89 | 95 | 2.45 | 3.28 | 1.36 | held |
+| harrowgate 1 | 79.37 | 78.67 | 183 | 3.48 | 3.69 | 2.01 | held |
+| harrowgate 2 | 79.19 | 78.28 | 177 | 3.71 | 4.27 | 1.29 | held |
+| harrowgate 3 | 80.03 | 80.07 | 207 | 3.77 | 3.58 | 1.31 | held |
+| hostile 4 | 79.69 | 76.93 | 27 | 0.67 | 0.91 | 0.89 | held |
+| lag 4 | 79.08 | 75.31 | 192 | 6.53 |  |  | held |
+| outages 4 | 79.44 | 77.24 | 60 | 0.71 | 1.03 | 0.59 | held |
+| starved 4 | 80.93 | 79.34 | 62 | 1.88 |  |  | held |
 
-Harrowgate without faults, on an idle machine, is in [since-v0.1.0.md](since-v0.1.0.md): p99 is 0.33 s there.
+## Just before it
 
-In `deep`, 1,000 stations started in 3.0 to 3.3 s, kept 99.9% of their pace, and took 18.5 MB each at the
-median. Bystanders kept all of theirs. Ten rounds a second were sealed through the pause and the kills, and
-5 to 6 while a link was slow. A leaf moved 9.0 to 9.4 kB a round, against 6.5 kB with 32 stations.
+`deep` ran at `8fcd808`, with 24 cores of a machine to itself. The rest ran at `4941082`, on a machine that was
+full; `starved` got 58 to 74% of its pace. Since then the protocol has had two fixes of a line or two each.
 
-## The collapse
+| scenario, seed | accuracy | baseline | pass mark, s | delivery p99, s | in faults, s | longest repair, s | audit |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| deep 1 | 81.19 | 76.99 | 21 | 1.74 | 1.30 | 0.48 | held |
+| deep 2 | 81.19 | 78.10 | 24 | 0.65 | 1.31 | 0.55 | held |
+| deep 3 | 82.02 | 78.15 | 45 | 1.64 | 1.72 | 0.67 | held |
+| harrowgate 1 | 81.38 | 78.67 | 36 | 0.93 | 0.91 | 0.52 | held |
+| harrowgate 2 | 80.87 | 78.28 | 51 | 1.43 | 1.41 | 0.58 | held |
+| harrowgate 3 | 82.38 | 80.07 | 36 | 0.93 | 1.03 | 0.41 | held |
+| hostile 1 | 80.35 | 78.08 | 27 | 0.57 | 0.85 | 0.90 | held |
+| hostile 2 | 80.62 | 79.56 | 60 | 0.60 | 1.15 | 1.14 | held |
+| hostile 3 | 81.93 | 80.08 | 25 | 0.61 | 0.86 | 0.93 | held |
+| lag 1 | 80.40 | 75.87 | 133 | 9.62 |  |  | held |
+| lag 2 | 80.58 | 76.39 | 161 | 9.21 |  |  | held |
+| lag 3 | 81.17 | 77.04 | 150 | 9.51 |  |  | held |
+| outages 1 | 80.72 | 78.90 | 84 | 0.73 | 1.24 | 0.70 | held |
+| outages 2 | 81.35 | 79.12 | 89 | 0.65 | 0.90 | 0.80 | held |
+| outages 3 | 82.50 | 80.44 | 34 | 0.80 | 1.10 | 0.82 | held |
+| soak 1 | 81.09 | 79.92 | 85 | 0.60 | 0.60 | 0.77 | held |
+| starved 1 | 82.21 | 80.99 | 47 | 0.76 |  |  | held |
+| starved 2 | 83.60 | 82.00 | 47 | 0.75 |  |  | held |
+| starved 3 | 83.40 | 81.72 | 64 | 1.07 |  |  | held |
+
+In `deep`, 1,000 stations started in 2.9 to 8.9 s, kept 99.8% of their pace, and took 14 to 15 MB each at the
+median. Bystanders kept 99.9% of theirs. About five rounds a second were sealed while a link was slow, against the
+usual nine or ten. A leaf moved 8.6 to 9.1 kB a round. Seeds 1 and 3 had deliveries of 5 and 6 s away from any
+fault, which we did not trace; the machine's host was busier during those two.
+
+**`outages` shows about 800 refusals, and no down-weighted update.** Rounds last 100 ms, so even its short partition
+outlasts `refuse_after`. `hostile` shows thousands of each, from stations that come out of quarantine.
+
+## Earlier
+
+At `59bf55f` a full machine broke the delivery bound: `harrowgate` had 40 and 2,580 late updates, with p99 at 4 and
+9 s, and `hostile` had 51. [sponsors.md](sponsors.md), [gauges.md](gauges.md) and the stations' [shares of the
+machine](slow-links-and-crowded-machines.md#the-crowded-machine) came after that. One run of `starved` ended at 37%.
+
+### The collapse
 
 Short of processor time, a relay in `starved` took its queues for a slow link, and rested. Its children went to
 a slower relay, which rested in turn, and the leader changed every few seconds. Resting is meant for one bad
@@ -46,9 +76,3 @@ link among many good ones. Where the links set the pace, queues are usual and th
 Since `fd90133`, no relay rests in a run with several fragments. Squeezed onto one core for 40 s and then let go,
 the old code made 443 changes of parent, with a median delivery of 23 s. The new made 145, with 0.31 s, and
 kept the bound. Seed 1, run again on that commit on a quieter machine, ended at 82.12% and passed the mark at 66 s.
-
-## What is still wrong
-
-**A machine with no idle time breaks the delivery bound.** We did not trace the late updates above. Where we
-have traced others, most came from partly trusted stations waiting for a new sponsor, who must wait out every open
-round; long delays open many. That wait is the first thing to redesign.

@@ -97,6 +97,10 @@ so a culprit with several children takes its own link for slow, and lets them go
 fault. The culprit's children there were members, which have their seals from Raft and so stay away from it for
 only 5 s at first. That test still uses `Withhold`, as the cure is a change to the protocol.
 
+**The pinned seeds prove less than they did.** A liar now draws from six attacks rather than four, and a quarter of
+the seeds have gained a slow disk, so a seed may no longer reach the bug that it once found. The suite runs 900 seeds
+rather than 600, so that each old attack is tried as often as before.
+
 ## Where the simulator was wrong
 
 Each of these changed a test after it had failed, so each is listed.

@@ -8,7 +8,7 @@ use relaywood_sim::{Scenario, World, run_seed, sweep};
 #[test]
 fn the_first_seeds_keep_every_promise() {
     let tally =
-        sweep(Scenario::draw, 0..600, 2, |seed, violation| panic!("seed {seed}: {violation}"));
+        sweep(Scenario::draw, 0..900, 2, |seed, violation| panic!("seed {seed}: {violation}"));
     let reached = [
         tally.down_weighted,
         tally.refused,

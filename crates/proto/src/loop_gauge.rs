@@ -21,6 +21,11 @@ pub(crate) struct LoopGauge {
 impl LoopGauge {
     /// A seal has come `span` after its round closed here, and `trailing` later rounds have closed too.
     pub fn note(&mut self, now: Micros, span: Micros, trailing: u64) {
+        // No seal comes before its round has closed, so the schedule was wrong. Taken for a short loop,
+        // it would make the true one look like a jump.
+        if span < 0 {
+            return;
+        }
         if self.get().is_some_and(|usual| span > 2 * usual + JITTER) {
             let (since, trailed) = *self.jump.get_or_insert((now, trailing));
             if trailing + 1 < trailed {
@@ -32,7 +37,7 @@ impl LoopGauge {
             self.loops = Recent::default();
         }
         self.jump = None;
-        self.loops.push(now, span.max(0));
+        self.loops.push(now, span);
     }
 
     /// The loop, once a seal has come.

@@ -188,8 +188,9 @@ impl Council {
             office.watch.heard(now, from);
         }
         match (message.0, &mut self.rejoin) {
-            (Body::Rejoin { nonce, raise_to }, _) => {
+            (Body::Rejoin { nonce, raise_to, committed }, _) => {
                 self.raise_term(raise_to);
+                self.learn_commit(committed);
                 self.begin_admission(from, nonce);
                 send(from, Body::Standing { nonce, standing: self.standing() }, effects);
             }

@@ -26,7 +26,7 @@ impl Outsider {
         sealed: Round,
         effects: &mut Effects,
     ) {
-        if let Body::Rejoin { nonce, raise_to } = message.0 {
+        if let Body::Rejoin { nonce, raise_to, .. } = message.0 {
             let standing = Standing { term: raise_to, led: false, sealed, ..self.standing.clone() };
             send(from, Body::Standing { nonce, standing }, effects);
         }

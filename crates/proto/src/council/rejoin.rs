@@ -18,6 +18,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use raft::StateRole;
+
 use super::election::ELECTION_TICKS;
 use super::wire::{Body, Position, Standing};
 use super::{Circumstances, Council, CouncilMessage, send};
@@ -171,6 +173,16 @@ impl Council {
         }
     }
 
+    /// Takes a member's word that an entry of our log is committed. If that entry removed the member,
+    /// it will never vote again, and without knowing so we would go on counting it among the voters.
+    pub(super) fn learn_commit(&mut self, entry: Position) {
+        let raft = &mut self.raft.raft;
+        // A candidate must not have its voters changed in the middle of a count.
+        if raft.state == StateRole::Follower && entry.index <= raft.raft_log.last_index() {
+            raft.raft_log.maybe_commit(entry.index, entry.term);
+        }
+    }
+
     pub(super) fn advance_rejoin(
         &mut self,
         now: Micros,
@@ -201,7 +213,8 @@ impl Council {
                     self.rejoin = Rejoin::Behind { floor, admitted: false, since: now };
                 } else if inquiry.asked_at.is_none_or(|at| effects.is_due(now, at + BEAT)) {
                     inquiry.asked_at = Some(now);
-                    let body = Body::Rejoin { nonce: inquiry.nonce, raise_to: inquiry.raise_to };
+                    let Inquiry { nonce, raise_to, .. } = *inquiry;
+                    let body = Body::Rejoin { nonce, raise_to, committed: members.position };
                     let known = around.seats.iter().chain(&inquiry.witnesses).copied();
                     for peer in known.chain(members.members()).collect::<BTreeSet<_>>() {
                         send(peer, body.clone(), effects);

@@ -30,6 +30,8 @@ fn faults() -> Vec<(&'static str, Target, Harm)> {
         ("leader's link at 0.5 Mbit/s", Target::Leader, Harm::SlowLink(0.5)),
         ("leader's link at 0.25 Mbit/s", Target::Leader, Harm::SlowLink(0.25)),
         ("member's link at 0.25 Mbit/s", Target::Follower, Harm::SlowLink(0.25)),
+        ("leader swallows sums", Target::Leader, Harm::Swallow),
+        ("relay swallows sums", Target::Relay, Harm::Swallow),
         ("relay paused", Target::Relay, Harm::Pause),
         ("relay's link at 0.5 Mbit/s", Target::Relay, Harm::SlowLink(0.5)),
         ("relay's link at 0.1 Mbit/s", Target::Relay, Harm::SlowLink(0.1)),

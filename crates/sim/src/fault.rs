@@ -114,9 +114,8 @@ pub enum Harm {
     SlowSync(Micros),
     /// The station's syncs never end. It runs on, and is restarted afterwards with room to spare.
     FullDisk,
-    /// The station answers pings and votes, and sends no parcel or seal along the tree.
-    Withhold,
-    /// The same, but the station believes that they have left, and so sees no queue.
+    /// The station answers pings and votes, and sends no parcel or seal along the tree. It believes
+    /// that they have left, and so sees no queue.
     Swallow,
     /// The station's clock leaps forward by the fault's span.
     ClockJump,

@@ -24,9 +24,7 @@ pub(crate) struct Host {
     pub starts: u32,
     /// Whether, while no process runs, the machine is off the network too.
     pub silent: bool,
-    pub withholds_until: Micros,
-    /// Whether the node is told that those have left.
-    pub swallows: bool,
+    pub swallows_until: Micros,
 }
 
 /// What does not.
@@ -275,9 +273,9 @@ impl World {
             return Ok(());
         };
         let has_sum = matches!(message, Message::Parcel(_) | Message::Sealed { .. });
-        if has_sum && self.now() < self.hosts[me.index()].withholds_until {
-            let (now, swallows) = (self.now(), self.hosts[me.index()].swallows);
-            if let Some(process) = self.process(me).filter(|_| swallows) {
+        if has_sum && self.now() < self.hosts[me.index()].swallows_until {
+            let now = self.now();
+            if let Some(process) = self.process(me) {
                 process.node.handle_sent(process.clock.read(now), link);
             }
             return Ok(());

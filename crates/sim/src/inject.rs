@@ -111,8 +111,7 @@ impl World {
         match fault.harm {
             Harm::Crash { loss, silent } => return self.crash(id, loss, silent, until),
             Harm::Pause => process.paused_until = process.paused_until.max(until),
-            Harm::Withhold => (host.withholds_until, host.swallows) = (until, false),
-            Harm::Swallow => (host.withholds_until, host.swallows) = (until, true),
+            Harm::Swallow => host.swallows_until = until,
             Harm::SlowLink(mbit) => self.network.slow_down(id, mbit, until),
             Harm::SlowDisk => host.disk.stalled_until = until,
             Harm::SlowSync(each) => host.disk.slow = (each, until),

@@ -47,14 +47,7 @@ impl World {
         let mut hosts = Vec::new();
         for (id, machine) in (0..).map(StationId).zip(&scenario.machines) {
             let disk = Disk::with(founding_writes(&genesis, id));
-            hosts.push(Host {
-                disk,
-                process: None,
-                starts: 0,
-                silent: false,
-                withholds_until: 0,
-                swallows: false,
-            });
+            hosts.push(Host { disk, process: None, starts: 0, silent: false, swallows_until: 0 });
             agenda.add(machine.joins_at, Action::Start(id));
         }
         for fault in &scenario.faults {

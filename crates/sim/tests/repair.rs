@@ -131,7 +131,7 @@ fn nobody_goes_back_to_a_parent_that_withholds_seals() {
         world.run_until(FAULT_AT - MS).unwrap();
         let culprit = world.resolve(&target)[0];
         let target = Target::Stations(vec![culprit]);
-        world.inject(Fault { at: FAULT_AT, span: CALM_AT, target, harm: Harm::Withhold }).unwrap();
+        world.inject(Fault { at: FAULT_AT, span: CALM_AT, target, harm: Harm::Swallow }).unwrap();
 
         for at in (FAULT_AT + 2 * SECOND..CALM_AT).step_by(100 * MS as usize) {
             world.run_until(at).unwrap();

@@ -4,17 +4,20 @@ use super::Node;
 use crate::effects::Effects;
 use crate::ids::{micros, seconds};
 use crate::loop_gauge::LoopGauge;
+use crate::outbox::Outcome;
 use crate::relay::Source;
 use crate::schedule::Recent;
 use crate::{
     Chain, Cut, Entry, FragmentId, Layout, MS, Micros, Output, Relaying, Round, SECOND, Schedule,
-    Terms, Ticket, Vector, View,
+    StationId, Terms, Ticket, Vector, View,
 };
 
 /// A station leaves its parent when this many offers in a row have missed their rounds, and the
 /// stations nearer the centre have had time to deal with it first.
 const MISSES: u32 = 4;
 const MISSING_PER_HOP: Micros = 300 * MS;
+/// A station that hears no seals logs its work every second, until this many sweeps of it are waiting.
+const SHORT_BACKLOG: usize = 256;
 
 /// Keeps a restarted station from offering until every offer that it has forgotten has been decided.
 ///
@@ -98,6 +101,8 @@ pub(super) struct Cadence {
     loop_gauge: LoopGauge,
     /// The offers in a row that have missed their rounds, when the first did, and our depth since.
     misses: Option<(u32, Micros, usize)>,
+    /// The parent that we left for those misses, until an offer through another shows who was to blame.
+    suspect: Option<StationId>,
 }
 
 impl Cadence {
@@ -112,6 +117,7 @@ impl Cadence {
             margin: 2 * MS + layout.busy_time(),
             loop_gauge: LoopGauge::default(),
             misses: None,
+            suspect: None,
         }
     }
 
@@ -245,7 +251,10 @@ impl Node {
         let fade = grace as f32 / silence.max(grace) as f32;
         if silence > grace {
             mass *= fade.powi(2);
-            if covered < (silence - grace) / 16 {
+            let is_short =
+                self.outbox.len() < SHORT_BACKLOG * self.chain.layout().fragments as usize;
+            let gap = (silence - grace) / 16;
+            if covered < if is_short { gap.min(SECOND) } else { gap } {
                 return None;
             }
         }
@@ -285,11 +294,23 @@ impl Node {
             // be would lengthen the loop, and that would lengthen the rounds again.
             let made = self.chain.head().map_or(0, |seal| Micros::from(seal.period_us));
             let trailing = schedule.first_open(self.now).since(self.chain.round() + 1);
-            let stretch = (schedule.period - made).max(0) * trailing as Micros;
-            let span = self.now - schedule.close(self.chain.round()) - stretch;
+            let closed_at = schedule.close(self.chain.round());
+            let supposed = schedule.close(self.chain.round() + trailing) - closed_at;
+            let span = self.now - closed_at - (supposed - made * trailing as Micros).max(0);
             self.cadence.loop_gauge.note(self.now, span, trailing);
         }
         let outcome = self.outbox.settle(&self.chain, manifest, &mut self.effects);
+        self.judge_parent(&outcome);
+    }
+
+    /// Turns from a parent under which our offers keep missing their rounds.
+    fn judge_parent(&mut self, outcome: &Outcome) {
+        let parent = self.uplink.parent().map(|parent| parent.station);
+        if let Some(suspect) = self.cadence.suspect.take_if(|_| outcome.sealed)
+            && Some(suspect) != parent
+        {
+            self.uplink.shunned.prolong(self.now, suspect);
+        }
         // In quarantine, no other parent would do better.
         if outcome.sealed || self.chain.is_quarantined(self.me) {
             self.cadence.misses = None;
@@ -299,14 +320,10 @@ impl Node {
             let hops = hops.max(self.path().0.len());
             self.cadence.misses = Some((count + 1, since, hops));
             let patience = MISSING_PER_HOP * hops as Micros + micros(2.0 * self.cadence.loop_s());
-            if let Some(parent) =
-                self.uplink.parent().filter(|_| count >= MISSES && self.now - since > patience)
+            if let Some(parent) = parent.filter(|_| count >= MISSES && self.now - since > patience)
             {
-                self.uplink.shunned.add(
-                    self.now,
-                    parent.station,
-                    Some("offers kept missing their rounds"),
-                );
+                self.uplink.shunned.add(self.now, parent, Some("offers kept missing their rounds"));
+                self.cadence.suspect = Some(parent);
             }
         }
     }

@@ -43,6 +43,8 @@ impl Uplink {
             let lasting_lead = lead.min(lead_before);
             let is_ahead = lasting_lead >= 2;
             let has_our_fragments = lacks_donor && lead >= 0;
+            // Fragments can come only from a parent that has reached our books.
+            let keeps_up = lead >= if situation.whole { -2 } else { 0 };
             // With no leader anywhere, newer books still say who has to be asked for one.
             let of_use = pulse.rooted || lead > 0 || has_our_fragments;
             // A member that hears seals when we do not is worth having now: the leader may be at fault.
@@ -53,6 +55,9 @@ impl Uplink {
             let better = current_place.is_none_or(|current| place < current) && !last_resort;
             let is_shunned = self.shunned.get(now, station).is_some();
             let healthy = pulse.rooted && !pulse.strained && !is_shunned;
+            // After a stall, a fallback's old lead is no sign that a parent which has recovered is slow.
+            let outpaces_parent = self.stalled_at.is_none_or(|stalled_at| at > stalled_at)
+                && trailing_lead.is_some_and(|limit| lasting_lead >= limit);
             // A parent that withholds seals has them all, and would always look like the way out.
             let is_forgiven = !is_shunned || searched > 3 * DESPERATE;
             let (reason, blames_parent) = match trouble {
@@ -68,11 +73,11 @@ impl Uplink {
                 Some(Trouble::Stalled) if available && has_our_fragments => {
                     ("the parent was behind our books", false)
                 }
-                None if healthy && trailing_lead.is_some_and(|limit| lasting_lead >= limit) => {
+                None if healthy && outpaces_parent => {
                     self.trailing_moves += 1;
                     ("seals came too slowly", true)
                 }
-                None | Some(Trouble::Stalled) if better && healthy && lead >= -2 && may_return => {
+                None | Some(Trouble::Stalled) if better && healthy && keeps_up && may_return => {
                     (BETTER_PLACE, false)
                 }
                 _ => continue,

@@ -62,6 +62,8 @@ pub(crate) struct Uplink {
     edges: u32,
     /// When the present trouble began.
     searching_since: Option<Micros>,
+    /// When seals were last overdue. What fallbacks said until then is no longer news.
+    stalled_at: Option<Micros>,
     pub shunned: Shunned,
     /// Moves made because seals came too slowly. If they do not help, the slow link is our own.
     trailing_moves: u32,
@@ -77,6 +79,7 @@ impl Uplink {
             parent: None,
             edges: 0,
             searching_since: None,
+            stalled_at: None,
             shunned: Shunned::default(),
             trailing_moves: 0,
             left_silent_at: None,
@@ -127,6 +130,9 @@ impl Uplink {
         let answer = self.parents_answer(links);
         if trouble == Some(Trouble::Stalled) && answer.is_some_and(Answer::is_stranded) {
             return Some(Move { to: None, reason: "the parent was cut off, and behind us" });
+        }
+        if trouble == Some(Trouble::Stalled) {
+            self.stalled_at = Some(now);
         }
         let starts_search = trouble.is_some() && self.searching_since.is_none();
         self.searching_since = trouble.map(|_| self.searching_since.unwrap_or(now));

@@ -40,8 +40,8 @@ impl Shunned {
         self.prolong(now, station);
     }
 
-    /// Lying and withholding seals are no accidents, so they earn a long spell at once.
-    pub(super) fn prolong(&mut self, now: Micros, station: StationId) {
+    /// Lying and swallowing sums are no accidents, so they earn a long spell at once.
+    pub fn prolong(&mut self, now: Micros, station: StationId) {
         self.0.entry(station).and_modify(|shun| shun.until = shun.until.max(now + LONG_SPELL));
     }
 

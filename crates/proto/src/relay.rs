@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use crate::{Entry, Ledger, Packed, Round, StationId, Vector};
+use crate::{Entry, Ledger, Micros, Packed, Round, StationId, Vector};
 
 /// Where a held sum came from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -110,6 +110,8 @@ struct ParentTally {
     outward: Total,
     /// Kept apart, because the parent's seal may cross with the last of them.
     inward: Vec<Arc<Vector>>,
+    /// When the last of those left.
+    inward_at: Option<Micros>,
 }
 
 /// What a station holds for one open round.
@@ -250,12 +252,17 @@ impl Open {
         self.parent.inward.len()
     }
 
+    pub fn has_sent_inward_since(&self, time: Micros) -> bool {
+        self.parent.inward_at >= Some(time)
+    }
+
     /// The sum that waits for the parent. It counts as sent.
-    pub fn take_inward(&mut self) -> Option<Sum> {
+    pub fn take_inward(&mut self, now: Micros) -> Option<Sum> {
         let waiting = self.held[self.cursor..].iter().filter(|(source, _)| source.goes_inward());
         let sum = self.merge(waiting.map(|(_, sum)| sum))?;
         self.cursor = self.held.len();
         self.parent.inward.push(sum.vector.clone());
+        self.parent.inward_at = Some(now);
         Some(sum)
     }
 
@@ -335,11 +342,13 @@ mod tests {
         add(&mut relay, ROUND, Source::Child(child), offer(1, 0));
         add(&mut relay, ROUND, Source::Parent, offer(2, 0));
         let open = open(&mut relay);
-        assert_eq!(open.take_inward().unwrap().vector.0, [0b011]);
+        assert_eq!(open.take_inward(0).unwrap().vector.0, [0b011]);
         let outward = open.take_outward(child, |_, _, _| true).unwrap();
         assert_eq!((outward.vector.0[0], outward.manifest.len()), (0b101, 2));
         assert_eq!(outward.checksum, outward.vector.checksum());
-        assert!(open.take_inward().is_none() && open.take_outward(child, |_, _, _| true).is_none());
+        assert!(
+            open.take_inward(0).is_none() && open.take_outward(child, |_, _, _| true).is_none()
+        );
     }
 
     #[test]
@@ -356,12 +365,12 @@ mod tests {
     fn the_remainder_gives_the_sealed_sum_when_a_parcel_crosses_the_seal() {
         let (mut parent, mut child, id) = (Relay::default(), Relay::default(), StationId(1));
         add(&mut child, ROUND, Source::Own, offer(1, 0));
-        add(&mut parent, ROUND, Source::Child(id), open(&mut child).take_inward().unwrap());
+        add(&mut parent, ROUND, Source::Child(id), open(&mut child).take_inward(0).unwrap());
         add(&mut parent, ROUND, Source::Own, offer(0, 0));
         let early = open(&mut parent).take_outward(id, |_, _, _| true).unwrap();
         child.tally_from_parent(ROUND, &early.vector);
         add(&mut child, ROUND, Source::Child(StationId(2)), offer(2, 0));
-        let _still_in_flight = open(&mut child).take_inward().unwrap();
+        let _still_in_flight = open(&mut child).take_inward(0).unwrap();
 
         let sealed = Vector(vec![0b1010]);
         let (inward, rest) = open(&mut parent).remainder(id, &sealed).unwrap();

@@ -166,12 +166,14 @@ impl Node {
             let backlog = self.effects.backlog(link);
             let send = match relaying {
                 Relaying::Paced => closed && sent <= LATE_PARCELS,
-                Relaying::Once => closed && sent == 0,
+                // A deadline that is put back closes the round again, and the branch offers to it anew.
+                Relaying::Once if open.has_sent_inward_since(close - schedule.period / 2) => false,
+                Relaying::Once => closed && sent <= LATE_PARCELS,
                 Relaying::Prompt if closed => sent < MAX_PARCELS as usize,
                 Relaying::Prompt => backlog == 0 && sent + LATE_PARCELS < MAX_PARCELS as usize,
             };
             // A busy link merges what waits.
-            if let Some(sum) = (send && backlog < 3).then(|| open.take_inward()).flatten() {
+            if let Some(sum) = (send && backlog < 3).then(|| open.take_inward(self.now)).flatten() {
                 // Our own lateness is part of the edge's delay, unless it comes of a pause or a repair.
                 let on_time = sent == 0 && (0..schedule.period).contains(&(self.now - close));
                 let sent_at =

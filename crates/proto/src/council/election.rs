@@ -66,7 +66,9 @@ impl Council {
             if let Some(office) = &mut self.office {
                 office.pace.tick(tick, self.me, self.raft.store());
             }
+            // One that stood because nobody else could must pass on its log before it makes way.
             let needed = self.log().applied.voters.len() == 1
+                || self.leading_term().is_some() && !self.is_established()
                 || self.timer.leaderless_since.is_some_and(|since| now - since > 8 * timeout);
             let fit = self.is_voting()
                 && !disk_is_stuck

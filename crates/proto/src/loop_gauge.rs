@@ -71,6 +71,14 @@ mod tests {
     }
 
     #[test]
+    fn a_seal_that_seems_to_come_before_its_round_closed_is_no_measurement() {
+        let mut gauge = LoopGauge::default();
+        gauge.note(0, -SECOND, 0);
+        gauge.note(PERIOD, 5 * PERIOD, 5);
+        assert_eq!(gauge.get(), Some(5 * PERIOD));
+    }
+
+    #[test]
     fn a_loop_that_stays_long_is_believed() {
         assert_eq!(loops(PERIOD, [40; 21].into_iter())[19..], [3 * PERIOD, 40 * PERIOD]);
     }

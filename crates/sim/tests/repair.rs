@@ -143,6 +143,40 @@ fn nobody_goes_back_to_a_parent_that_withholds_seals() {
     }
 }
 
+/// The culprit leads, so it is ahead of any parent that has been starved by it.
+#[test]
+fn a_station_whose_parent_has_repaired_the_branch_stays_where_it_is() {
+    let mut world = World::new(Scenario { calm_at: CALM_AT, ..Scenario::quiet(32, 12) });
+    world.run_until(FAULT_AT - MS).unwrap();
+    let leader = world.resolve(&Target::Leader)[0];
+    let fault = Fault { at: FAULT_AT, span: CALM_AT, target: Target::Leader, harm: Harm::Swallow };
+    world.inject(fault).unwrap();
+    world.watch(move |_, station, what| {
+        if let Happening::Event(Event::Parent { parent, reason }) = what {
+            assert_ne!(*parent, Some(leader), "{station} moved because {reason}");
+        }
+    });
+    world.run_until(FAULT_AT + 3 * SECOND).unwrap();
+}
+
+#[test]
+fn a_station_that_is_cut_off_logs_its_work_every_second_until_its_backlog_is_long() {
+    let (away, back_at) = (StationId(3), 1200 * SECOND);
+    let mut scenario = Scenario { calm_at: back_at, ..Scenario::quiet(4, 1) };
+    (scenario.settings.council_size, scenario.settings.round_ms) = (Some(1), Some(250));
+    let target = Target::Stations(vec![away]);
+    scenario.faults = vec![Fault { at: FAULT_AT, span: back_at, target, harm: CUT_OFF }];
+    let mut world = World::new(scenario);
+    world.run_until(back_at - MS).unwrap();
+
+    let updates = world.record().updates.values();
+    let backlog = updates.filter(|one| one.update.id.origin == away && one.fate.is_none());
+    let times: Vec<_> = backlog.map(|one| one.at).collect();
+    let longest_gap = times[..250].windows(2).map(|pair| pair[1] - pair[0]).max().unwrap();
+    assert!(longest_gap < 1500 * MS, "{longest_gap}");
+    assert!(times.len() < 300, "a backlog of {}", times.len());
+}
+
 #[test]
 fn when_every_link_is_slow_the_council_carries_on() {
     let until = 50 * SECOND;

@@ -36,11 +36,15 @@ fn the_seeds_that_found_bugs_still_pass() {
         122, 224, 373, 1065, 1129, 1350, 1360, 1557, 1930, 2113, 2390, 2493, 2582, 3047, 3933,
         4150, 4293, 4407, 4520, 5120, 7347, 11742, 12688, 14194, 16776, 21279, 21441, 30760, 5347,
         186, 14026, 12070, 25971, 29165, 40627, 46984, 54710, 43711, 64859, 32244, 33009, 38821,
-        55220, 71080, 626, 48079, 3214, 6370, 32419, 41216,
+        55220, 71080, 626, 48079, 3214, 6370, 32419, 41216, 42907, 70462, 14581, 115831,
     ];
     for seed in seeds {
         run_seed(Scenario::draw, seed)
             .unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+    }
+    for seed in [576, 13554, 5209, 35849, 43480] {
+        run_seed(Scenario::draw_upheaval, seed)
+            .unwrap_or_else(|violation| panic!("upheaval {seed}: {violation}"));
     }
 }
 

@@ -1,7 +1,7 @@
 //! The corners of the council's tolerance, which chance seldom finds.
 
 use relaywood_proto::{MS, Micros, SECOND, StationId};
-use relaywood_sim::{Fault, Harm, Loss, Scenario, Target, World};
+use relaywood_sim::{Fault, Harm, Loss, Operator, Scenario, Target, World};
 
 const CALM_AT: Micros = 40 * SECOND;
 const CUT_OFF: Harm = Harm::Partition { inward: true, outward: true };
@@ -105,6 +105,22 @@ fn a_dead_member_is_replaced_and_its_successor_counts() {
     let round = world.record().round();
     world.run_until(55 * SECOND).unwrap();
     assert!(world.record().round() > round, "two of the three founders took the council with them");
+    world.run().unwrap();
+}
+
+/// Its successor is of the same region, and for a while there is one seat too many.
+#[test]
+fn a_lone_voter_that_loses_its_trust_hands_over() {
+    let mut scenario = Scenario { calm_at: CALM_AT, ..Scenario::quiet(4, 1) };
+    scenario.settings.council_size = Some(1);
+    let changes_of_trust = vec![(5 * SECOND, StationId(0))];
+    scenario.operator = Some(Operator { changes_of_trust, refounds: false });
+    let mut world = World::new(scenario);
+    world.run_until(4 * SECOND).unwrap();
+    assert_eq!(world.record().council(), [StationId(0)]);
+    world.run_until(15 * SECOND).unwrap();
+    let council = world.record().council();
+    assert!(council.len() == 1 && council != [StationId(0)], "{council:?}");
     world.run().unwrap();
 }
 

@@ -124,8 +124,10 @@ impl Watch {
         let hurry = self.seats.values().filter(is_away).count() > 1;
         let gone = if hurry { AWAY } else { GONE }.max(ten_rounds);
         let leaving = &tip.books().mandate.leaving;
+        // While a member is being replaced, the extra seat is its successor's and no sign of crowding.
+        let stays = |(id, seat)| !is_away(&seat) && !leaving.contains_key(id);
         let crowding = crowding(settings, tip.roster(), seats, me, is_alive)
-            .filter(|_| self.seats.values().all(|seat| !is_away(&seat)));
+            .filter(|_| self.seats.iter().all(stays));
         let (well, lost): (Vec<_>, Vec<_>) = seats.iter().partition(|id| {
             now - self.seats[id].well_at <= gone
                 && !leaving.contains_key(id)

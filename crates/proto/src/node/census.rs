@@ -178,7 +178,10 @@ impl Node {
             (Link::In(peer), CensusMessage::Inward { watching, wants_curve, notes }) => {
                 if !self.chain.roster().is_trusted(peer) && notes.iter().any(|n| n.station != peer)
                 {
-                    return Err(Rejection::Forbidden("a leaf that reports for others"));
+                    // No offence: it may have been a relay until a seal that it has not seen yet.
+                    self.effects
+                        .reject(peer, Rejection::Forbidden("a leaf that reports for others"));
+                    return Ok(());
                 }
                 let Some(child) = self.children.get_mut(peer) else { return Ok(()) };
                 (child.subscription.watching, child.subscription.wants_curve) =

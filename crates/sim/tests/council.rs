@@ -259,3 +259,44 @@ fn a_member_votes_again_only_when_its_disk_has_caught_up() {
     }
     assert!(second_losses > 0);
 }
+
+/// 1 stores the entry that gives 2 a vote, and never hears that it has committed. 0 and 2 seal without
+/// it. Then 0 goes back to when there were two voters, and meets only 1.
+#[test]
+fn two_voters_wait_for_a_third_that_may_have_joined_them() {
+    for deaf_ms in (3_300..4_000).step_by(4) {
+        let mut scenario = Scenario { calm_at: 20 * SECOND, ..Scenario::quiet(3, 1) };
+        scenario.machines[2].joins_at = 3 * SECOND;
+        scenario.faults = vec![
+            fault(deaf_ms, 10_000, &[1], Harm::Partition { inward: true, outward: false }),
+            fault(9_990, 10_000, &[1], crash(Loss::Unsynced)),
+            fault(9_990, 10_000, &[0], crash(Loss::Recent(7 * SECOND))),
+            fault(9_990, 15_000, &[2], crash(Loss::Unsynced)),
+        ];
+        World::new(scenario).run().unwrap_or_else(|violation| panic!("{deaf_ms}: {violation}"));
+    }
+}
+
+/// Nothing commits without both, so the other has it all.
+#[test]
+fn either_of_two_voters_may_lose_its_disk() {
+    for wiped in [0, 1] {
+        let mut scenario = Scenario { calm_at: CALM_AT, reckless: true, ..Scenario::quiet(4, 1) };
+        scenario.settings.council_size = Some(2);
+        scenario.faults = vec![fault(10_000, 11_000, &[wiped], crash(Loss::Everything))];
+        assert_eq!(World::new(scenario).run().unwrap().disks_lost, 1);
+    }
+}
+
+/// The members agree with each other, and only the other stations know better.
+#[test]
+fn a_council_whose_disks_are_all_old_seals_no_round_again() {
+    let mut scenario = Scenario { calm_at: CALM_AT, reckless: true, ..Scenario::quiet(6, 1) };
+    scenario.settings.council_size = Some(3);
+    scenario.faults = vec![fault(10_000, 11_000, &[0, 1, 2], crash(Loss::Recent(5 * SECOND)))];
+    let mut world = World::new(scenario);
+    world.run_until(11 * SECOND).unwrap();
+    let round = world.record().round();
+    world.run_until(CALM_AT).unwrap();
+    assert_eq!(world.record().round(), round);
+}

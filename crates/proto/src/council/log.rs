@@ -98,6 +98,14 @@ impl Log {
         unapplied.rev().find_map(round).unwrap_or(self.applied.round)
     }
 
+    /// The voters as of the last entry, committed or not.
+    pub fn proposed_voters(&self) -> Vec<StationId> {
+        let mut base = self.applied.clone();
+        let unapplied = self.applied.position.index + 1..=self.last().index;
+        unapplied.filter_map(|index| self.get(index)).for_each(|entry| base.pass(entry));
+        base.voters
+    }
+
     pub fn get(&self, index: u64) -> Option<&Entry> {
         self.entries.get(index.checked_sub(self.base.position.index + 1)? as usize)
     }

@@ -12,9 +12,9 @@
 //!
 //! Either way it votes for no log below the floor, and does not stand until its disk has reached it.
 //!
-//! More disks may be old than that allows for, and a lone voter has nobody to overlap with. So no floor
-//! is taken while anyone who answers has a seal that none of the logs has, and a lone voter asks some
-//! *witnesses* as well. The council then stays down rather than seal a round again.
+//! More disks may be old than that allows for, and a lone voter has nobody to overlap with. So a member
+//! asks some *witnesses* from outside the council as well, and takes no floor while anyone who answers
+//! has a seal that none of the logs has. The council then stays down rather than seal a round again.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -30,7 +30,7 @@ use crate::{Micros, StationId};
 /// More terms than any failing election goes through.
 pub(super) const TERM_LEAP: u64 = 1 << 20;
 
-/// How many stations a lone voter asks whether the run has gone on without it.
+/// How many other stations a member asks whether the run has gone further than the logs say.
 const WITNESSES: usize = 8;
 
 pub(super) enum Rejoin {
@@ -79,9 +79,16 @@ impl Inquiry {
     }
 
     /// The voters according to whoever knows most. Those in our own log may have been replaced since.
-    pub fn latest_voters(&self) -> Vec<StationId> {
+    ///
+    /// Two voters may have been joined by a third without the one knowing, and a majority of three
+    /// shares only one disk with them. Any larger council shares two with the next.
+    fn latest_voters(&self) -> Vec<StationId> {
         let latest = self.answers.values().map(|standing| &standing.voters).max();
-        latest.map(|(_, voters)| voters.clone()).unwrap_or_default()
+        let voters = latest.map_or(&[][..], |(_, voters)| voters);
+        let longest = self.answers.values().max_by_key(|standing| standing.last);
+        let joining = longest.filter(|_| voters.len() == 2).map(|standing| &standing.proposed);
+        let all: BTreeSet<_> = voters.iter().chain(joining.into_iter().flatten()).collect();
+        all.into_iter().copied().collect()
     }
 
     /// Moves the inquiry on, given our own standing among the answers. Returns the floor, once there
@@ -94,7 +101,13 @@ impl Inquiry {
             voters.iter().filter_map(|id| self.answers.get(id)).filter(counts).collect();
         let logs = answers.iter().filter_map(|standing| standing.last);
         let majority = voters.len() / 2 + 1;
-        let everyone = answers.len() == voters.len() && logs.clone().count() >= majority;
+        // Of two voters, either has every entry that has committed, unless it was about to leave.
+        let is_pair = voters.len() == 2
+            && answers
+                .iter()
+                .any(|standing| standing.last.is_some() && standing.proposed.len() == 2);
+        let everyone =
+            answers.len() == voters.len() && (logs.clone().count() >= majority || is_pair);
         let has_waited = now - self.leaderless_since > grace;
         let enough = logs.clone().count() > majority && has_waited;
         let witnessed = has_waited || self.witnesses.iter().all(|id| self.answers.contains_key(id));
@@ -132,7 +145,8 @@ impl Council {
         let led = raft.leader_id != 0 && raft.election_elapsed < ELECTION_TICKS;
         let voters = (self.log().applied.position, self.log().applied.voters.clone());
         let (logged, sealed) = (self.log().round_at(last.index), self.sealed);
-        Standing { term: raft.term, last: has_log.then_some(last), led, voters, logged, sealed }
+        let (last, proposed) = (has_log.then_some(last), self.log().proposed_voters());
+        Standing { term: raft.term, last, led, voters, proposed, logged, sealed }
     }
 
     /// The stations that this member is asking, besides the other members.
@@ -198,17 +212,19 @@ impl Council {
         let synced = Position { term: log.term(log.persisted).unwrap_or(0), index: log.persisted };
         match &mut self.rejoin {
             Rejoin::Asking(inquiry) => {
-                inquiry.note(now, self.me, Standing { led: false, ..standing });
-                if members.voters == [self.me] && inquiry.asked_at.is_none() {
+                inquiry.note(now, self.me, Standing { led: false, ..standing.clone() });
+                if inquiry.asked_at.is_none() {
                     let roster = around.chain.roster();
-                    let others = roster
-                        .by_link()
-                        .into_iter()
-                        .filter(|id| *id != self.me && roster.may_relay(*id));
-                    inquiry.witnesses = others.take(WITNESSES).collect();
+                    let mut others = roster.by_link();
+                    others.retain(|id| roster.may_relay(*id) && !members.voters.contains(id));
+                    inquiry.witnesses =
+                        others.into_iter().filter(|id| *id != self.me).take(WITNESSES).collect();
                 }
-                // A member with no log can only wait for a leader.
-                let voters = standing.last.map_or(Vec::new(), |_| inquiry.latest_voters());
+                // A recruit with no log must not raise the terms of a council that it is no part of.
+                let mut voters = inquiry.latest_voters();
+                if standing.last.is_none() && !voters.contains(&self.me) {
+                    voters.clear();
+                }
                 if let Some(floor) = inquiry.review(now, &voters, 4 * timeout) {
                     self.rejoin = Rejoin::Behind { floor, admitted: false, since: now };
                 } else if inquiry.asked_at.is_none_or(|at| effects.is_due(now, at + BEAT)) {

@@ -56,6 +56,8 @@ pub(super) struct Standing {
     pub led: bool,
     /// The last entry that it knows to be committed, and the voters as of that one.
     pub voters: (Position, Vec<StationId>),
+    /// The voters as they would be if its whole log were committed.
+    pub proposed: Vec<StationId>,
     /// The last round in its log, committed or not.
     pub logged: Round,
     /// The last round in its books.

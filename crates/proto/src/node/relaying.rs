@@ -127,7 +127,8 @@ impl Node {
         }
         let origins = Budgets::payers(manifest).count();
         let (norm, limit) = (sum.vector.norm(), origins as f64 * terms.cap_steps(roster.size()));
-        if norm > limit * (1.0 + 1e-9) {
+        // Only adding origins' norms can round up: a lone origin has made this very comparison.
+        if norm > limit * (1.0 + 1e-9 * origins.saturating_sub(1) as f64) {
             let grid = f64::from(terms.scale.grid);
             return Err(Rejection::TooLarge { norm: norm * grid, limit: limit * grid });
         }

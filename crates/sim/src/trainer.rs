@@ -27,14 +27,15 @@ impl Trainer {
         Trainer { work: vec![Work::default(); layout.fragments as usize], layout, greedy }
     }
 
-    /// Ends one step and begins the next. A step needs the whole model.
+    /// Ends one step and begins the next. The first needs the whole model. After that, like a
+    /// station's trainer, it keeps the weights that it has of a fragment that is catching up.
     pub fn step(&mut self, node: &mut Node, reading: Micros, sample: Sample) {
         if self.work.iter().all(|work| work.running.is_some()) {
             self.work.iter_mut().for_each(|work| work.done = work.done.or(work.running));
             node.handle_sample(reading, sample);
         }
         for (fragment, work) in self.layout.fragment_ids().zip(&mut self.work) {
-            work.running = node.view(reading, fragment).map(|view| view.base);
+            work.running = node.view(reading, fragment).map(|view| view.base).or(work.running);
         }
     }
 

@@ -101,11 +101,10 @@ impl Inquiry {
             voters.iter().filter_map(|id| self.answers.get(id)).filter(counts).collect();
         let logs = answers.iter().filter_map(|standing| standing.last);
         let majority = voters.len() / 2 + 1;
-        // Of two voters, either has every entry that has committed, unless it was about to leave.
-        let is_pair = voters.len() == 2
-            && answers
-                .iter()
-                .any(|standing| standing.last.is_some() && standing.proposed.len() == 2);
+        // Of two voters, either has every entry that has committed, unless one was about to leave.
+        let stays = |one: &&Standing| voters.iter().all(|id| one.proposed.contains(id));
+        let is_pair =
+            voters.len() == 2 && answers.iter().any(|one| one.last.is_some() && stays(one));
         let everyone =
             answers.len() == voters.len() && (logs.clone().count() >= majority || is_pair);
         let has_waited = now - self.leaderless_since > grace;
@@ -256,16 +255,18 @@ mod tests {
     use super::*;
 
     fn floor_from(logs: &[Option<u64>], voters: u32) -> Option<u64> {
+        floor_amid_change(logs, voters, voters)
+    }
+
+    /// The logs end with an entry that would make the first `proposed` stations the voters.
+    fn floor_amid_change(logs: &[Option<u64>], voters: u32, proposed: u32) -> Option<u64> {
         let voters: Vec<_> = (0..voters).map(StationId).collect();
         let mut inquiry = Inquiry::new(0, 0);
         let mut ask = || {
             for (id, index) in voters.iter().zip(logs) {
                 let last = index.map(|index| Position { term: 1, index });
-                inquiry.note(
-                    10,
-                    *id,
-                    Standing { term: inquiry.raise_to, last, ..Standing::default() },
-                );
+                let (term, proposed) = (inquiry.raise_to, (0..proposed).map(StationId).collect());
+                inquiry.note(10, *id, Standing { term, last, proposed, ..Standing::default() });
             }
             inquiry.review(10, &voters, 5)
         };
@@ -284,5 +285,11 @@ mod tests {
         assert_eq!(floor_from(&[None, Some(9), Some(9), Some(9)], 5), None);
         assert_eq!(floor_from(&[None, Some(9), Some(8)], 3), Some(9));
         assert_eq!(floor_from(&[None, None, Some(8)], 3), None);
+    }
+
+    #[test]
+    fn one_log_of_two_is_enough_unless_the_other_voter_may_have_gone_on_alone() {
+        assert_eq!(floor_from(&[None, Some(9)], 2), Some(9));
+        assert_eq!(floor_amid_change(&[None, Some(9)], 2, 1), None);
     }
 }

@@ -246,6 +246,12 @@ impl Council {
 
     pub fn advance(&mut self, now: Micros, around: &Circumstances, effects: &mut Effects) {
         self.sealed = around.chain.round();
+        // After a restart the books may be ahead of what the log knows to be committed. With no leader
+        // to say so, the model would never reach them, and so could be given to nobody.
+        let head = around.chain.head().filter(|_| self.raft.raft.leader_id == 0);
+        if let Some(entry) = head.and_then(|seal| self.log().uncommitted_entry_of(seal)) {
+            self.learn_commit(entry);
+        }
         let timeout = self.election_timeout(now, around);
         if self.awaited_checkpoint().is_some_and(|round| Some(round) <= around.durable)
             && let Some(message) =

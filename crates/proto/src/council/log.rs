@@ -8,7 +8,7 @@ use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 use serde::{Deserialize, Serialize};
 
 use super::wire::{Base, Entry, Position, Purpose};
-use crate::{Round, Seal, StationId, encode};
+use crate::{Round, StationId, encode};
 
 /// The log of a founding member starts here, so that it is ahead of an empty one.
 const FOUNDING: Position = Position { term: 1, index: 1 };
@@ -96,15 +96,6 @@ impl Log {
             _ => None,
         };
         unapplied.rev().find_map(round).unwrap_or(self.applied.round)
-    }
-
-    /// The entry that proposed `seal`, if it is here and not known to be committed.
-    pub fn uncommitted_entry_of(&self, seal: &Seal) -> Option<Position> {
-        let entries =
-            (self.hard.commit + 1..=self.last().index).filter_map(|index| self.get(index));
-        let mut of_its_round = entries.filter(|entry| entry.purpose == Purpose::Seal(seal.round));
-        // A proposal begins with its seal.
-        of_its_round.find(|entry| entry.data.starts_with(&encode(seal))).map(|entry| entry.position)
     }
 
     /// The voters as of the last entry, committed or not.

@@ -38,7 +38,7 @@ pub use self::wire::CouncilMessage;
 use self::wire::{Body, Entry, Purpose, RaftMessage, raft_id, station_of};
 use self::writes::Writes;
 use crate::effects::Effects;
-use crate::{Chain, File, Link, Message, Micros, Round, StationId};
+use crate::{Chain, File, Link, Message, Micros, Round, Seal, StationId, encode};
 
 /// A member with this many entries that it cannot drop takes no more.
 const MAX_ENTRIES: usize = 1 << 14;
@@ -177,6 +177,20 @@ impl Council {
         self.delivered += 1;
     }
 
+    /// The proposals that lead up to `seal`, among those that are not known to be committed.
+    pub fn uncommitted_up_to(&self, seal: &Seal) -> Vec<(Round, Bytes)> {
+        let indices = self.log().committed().index + 1..=self.log().last().index;
+        let proposal = |index| match self.log().get(index)? {
+            Entry { purpose: Purpose::Seal(round), data, .. } => Some((*round, data.clone())),
+            _ => None,
+        };
+        let mut proposals: Vec<_> = indices.filter_map(proposal).collect();
+        proposals.retain(|(round, _)| *round <= seal.round);
+        // A proposal begins with its seal, and each seal names the one before.
+        let leads_there = proposals.last().is_some_and(|(_, data)| data.starts_with(&encode(seal)));
+        if leads_there { proposals } else { Vec::new() }
+    }
+
     pub fn handle_message(
         &mut self,
         now: Micros,
@@ -246,12 +260,6 @@ impl Council {
 
     pub fn advance(&mut self, now: Micros, around: &Circumstances, effects: &mut Effects) {
         self.sealed = around.chain.round();
-        // After a restart the books may be ahead of what the log knows to be committed. With no leader
-        // to say so, the model would never reach them, and so could be given to nobody.
-        let head = around.chain.head().filter(|_| self.raft.raft.leader_id == 0);
-        if let Some(entry) = head.and_then(|seal| self.log().uncommitted_entry_of(seal)) {
-            self.learn_commit(entry);
-        }
         let timeout = self.election_timeout(now, around);
         if self.awaited_checkpoint().is_some_and(|round| Some(round) <= around.durable)
             && let Some(message) =

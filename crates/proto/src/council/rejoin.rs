@@ -186,8 +186,8 @@ impl Council {
         }
     }
 
-    /// Takes note that an entry is committed, if our log has it. Raft learns that only from a leader or
-    /// a vote, and there may be neither until we know.
+    /// Takes a member's word that an entry of our log is committed. If that entry removed the member,
+    /// it will never vote again, and without knowing so we would go on counting it among the voters.
     pub(super) fn learn_commit(&mut self, entry: Position) {
         let raft = &mut self.raft.raft;
         // A candidate must not have its voters changed in the middle of a count.

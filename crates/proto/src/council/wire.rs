@@ -21,7 +21,7 @@ pub(super) enum Body {
     Rejoin {
         nonce: u64,
         raise_to: u64,
-        /// The last entry that it knows to be committed. If that removed it, it may alone know so.
+        /// The last entry that it knows to be committed. It may be the only one left that does.
         committed: Position,
     },
     /// The answer to that, from anyone.

@@ -132,6 +132,7 @@ impl Node {
             );
         }
         self.apply_committed();
+        self.rebuild_from_log();
         self.take_or_leave_lead();
     }
 
@@ -159,23 +160,36 @@ impl Node {
                 return;
             }
             if is_next || self.replica.awaits(round) {
-                let proposal =
-                    postcard::from_bytes(&bytes).map_err(|_| Rejection::Malformed("a proposal"));
-                let applied = proposal.and_then(|Proposal { seal, sum }| {
-                    let ours = self.sealer().filter(|_| seal.signer == self.me);
-                    let sum = match ours.and_then(|sealer| sealer.outcome(&seal)) {
-                        Some((after, vector)) => {
-                            Whole { vector, packed: Some(sum), after: Some(after) }
-                        }
-                        None => self.unpack_whole(round, sum)?,
-                    };
-                    self.apply(seal, Some(sum))
-                });
-                if let Err(reason) = applied {
-                    self.effects.reject(self.me, reason);
-                }
+                self.apply_proposal(round, &bytes);
             }
             self.council.iter_mut().for_each(Council::pop_committed);
+        }
+    }
+
+    /// After a restart the books may be ahead of what the log knows to be committed. Without a leader
+    /// the model would never reach them, and nobody could catch up from us in order to elect one.
+    fn rebuild_from_log(&mut self) {
+        let head = self.chain.head().filter(|_| !self.replica.is_whole(&self.chain));
+        let Some((council, head)) = self.council.as_ref().zip(head) else { return };
+        for (round, bytes) in council.uncommitted_up_to(head) {
+            if self.replica.awaits(round) {
+                self.apply_proposal(round, &bytes);
+            }
+        }
+    }
+
+    fn apply_proposal(&mut self, round: Round, bytes: &[u8]) {
+        let proposal = postcard::from_bytes(bytes).map_err(|_| Rejection::Malformed("a proposal"));
+        let applied = proposal.and_then(|Proposal { seal, sum }| {
+            let ours = self.sealer().filter(|_| seal.signer == self.me);
+            let sum = match ours.and_then(|sealer| sealer.outcome(&seal)) {
+                Some((after, vector)) => Whole { vector, packed: Some(sum), after: Some(after) },
+                None => self.unpack_whole(round, sum)?,
+            };
+            self.apply(seal, Some(sum))
+        });
+        if let Err(reason) = applied {
+            self.effects.reject(self.me, reason);
         }
     }
 

@@ -23,6 +23,9 @@ const ABSENT: Micros = SECOND;
 pub(crate) const MARGIN: Micros = 3 * MS;
 /// The most that it leaves for uneven delays, unless rounds are long.
 const MOST_SPARE: Micros = 300 * MS;
+/// The most that it leaves for a parcel being slower than a ping, within two to eight rounds. The horizon
+/// is not moved much further than that for a partly trusted station.
+const MOST_EXTRA: Micros = 2 * SECOND;
 /// A link with this many bulk messages waiting gets no more until some have left.
 const MAX_BACKLOG: u32 = 8;
 
@@ -99,7 +102,8 @@ impl Guest {
             extra = extra.max(longest.unwrap_or(guess.min(SECOND))) + ours.period / 8;
         }
         // A guest that is told to aim beyond the horizon sends no parcel that could correct the figure.
-        let parcel = self.ping_delays.quantile(0.5)? + extra.min(8 * ours.period);
+        let most_extra = MOST_EXTRA.clamp(2 * ours.period, 8 * ours.period);
+        let parcel = self.ping_delays.quantile(0.5)? + extra.min(most_extra);
         // A missed round costs one loop. Leaving early enough for any stall would cost more, every time.
         let rounds = if layout.fragments > 1 { 9 } else { 3 };
         let most = self.ping_delays.quantile(0.25).max(self.ping_delays.lately())?

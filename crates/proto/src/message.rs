@@ -98,8 +98,9 @@ pub enum Message {
     Council(CouncilMessage),
     /// The sender's epoch. Once a run has had more than one, every connection starts with this.
     Epoch(u32),
-    /// The answer to a station of an earlier epoch, or to one that dials by an old roster.
-    Refounded(Box<Excerpt>),
+    /// Books that nobody asked for: to a station of an earlier epoch, to one that dials by an old
+    /// roster, or to a leader that is behind.
+    Correction(Box<Excerpt>),
     /// Between a child and its parent: how stations are doing.
     Census(CensusMessage),
 }

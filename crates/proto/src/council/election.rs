@@ -70,7 +70,8 @@ impl Council {
             let needed = self.log().applied.voters.len() == 1
                 || self.leading_term().is_some() && !self.is_established()
                 || self.timer.leaderless_since.is_some_and(|since| now - since > 8 * timeout);
-            let fit = self.is_voting()
+            let is_learner = !self.is_voting();
+            let fit = self.may_lead()
                 && !disk_is_stuck
                 && (needed || !around.resting)
                 && around.reached >= Some(self.log().base.round);
@@ -92,6 +93,11 @@ impl Council {
             // A lone voter wins at once, and the library would panic if its log were not synced.
             let stands = fit && raft.raft_log.persisted == raft.raft_log.last_index();
             raft.set_randomized_election_timeout(if stands { turn } else { usize::MAX - 1 });
+            // The library never has a learner stand.
+            if is_learner && raft.state != StateRole::Leader && raft.pass_election_timeout() {
+                raft.election_elapsed = 0;
+                _ = self.raft.campaign();
+            }
             self.raft.tick();
         }
     }

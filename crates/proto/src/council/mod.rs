@@ -154,6 +154,15 @@ impl Council {
         matches!(self.rejoin, Rejoin::Done) && self.log().applied.voters.contains(&self.me)
     }
 
+    /// Whether this member may be elected. A learner may be, if it holds the entry that makes it the
+    /// third voter: the other two then take its log for their floor, and neither of them could stand.
+    fn may_lead(&self) -> bool {
+        let is_third = self.log().applied.voters.len() == 2
+            && self.members().any(|id| id == self.me)
+            && self.log().proposed_voters().contains(&self.me);
+        self.is_voting() || matches!(self.rejoin, Rejoin::Done) && is_third
+    }
+
     /// The round that checkpoints must cover before this member can go on.
     pub fn awaited_checkpoint(&self) -> Option<Round> {
         Some(self.offered.as_ref()?.1.base.as_ref()?.round)

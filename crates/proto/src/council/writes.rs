@@ -132,7 +132,7 @@ impl Council {
         }
         self.raft.advance_append_async(ready);
         // A leader can inherit its own removal. The library would let it lead on, and then panic.
-        if self.leading_term().is_some() && !self.is_voting() {
+        if self.leading_term().is_some() && !self.may_lead() {
             self.resign();
         }
         self.send_raft(now, sendable, effects);

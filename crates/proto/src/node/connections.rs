@@ -74,7 +74,7 @@ impl Node {
         }
         match (link, message) {
             (_, Message::Epoch(epoch)) => self.on_epoch(link, epoch),
-            (_, Message::Refounded(excerpt)) => self.on_refounded(link.peer(), *excerpt),
+            (_, Message::Correction(excerpt)) => self.on_correction(link.peer(), *excerpt),
             _ if !self.shares_epoch(link) => Ok(()),
             (Link::In(peer), Message::Ping(ping)) => self.on_ping(peer, ping),
             (Link::In(peer), Message::Attach { edge, round }) => self.on_attach(peer, edge, round),

@@ -13,7 +13,9 @@ use super::Node;
 use crate::council::{self, Council, Outsider};
 use crate::guard::Budgets;
 use crate::relay::Relay;
-use crate::{Chain, Event, Excerpt, File, Link, Message, Micros, Rejection, StationId, Ticket};
+use crate::{
+    Chain, Event, Excerpt, File, Link, Message, Micros, Pulse, Rejection, SECOND, StationId, Ticket,
+};
 
 #[derive(Default)]
 pub(super) struct Epochs {
@@ -74,15 +76,14 @@ impl Node {
             return Err(Rejection::Forbidden("a second epoch on one connection"));
         }
         if theirs < self.epoch() {
-            let ours = self.chain.excerpt().map(Box::new);
-            ours.into_iter().for_each(|ours| self.effects.send(link, Message::Refounded(ours)));
+            self.send_books(link);
         } else if self.epoch() == 0 && theirs > 0 {
             self.effects.send(link, Message::Epoch(0));
         }
         Ok(())
     }
 
-    pub(super) fn on_refounded(
+    pub(super) fn on_correction(
         &mut self,
         peer: StationId,
         books: Excerpt,
@@ -92,7 +93,9 @@ impl Node {
             return self.enter_epoch(Some(peer), books);
         }
         let is_orphan = self.uplink.parent().is_none() && self.leadership.is_none();
-        if is_orphan && theirs.epoch() == ours.epoch() && theirs.orders() > ours.orders() {
+        let is_new_leader = self.leadership.is_some() && self.sealer().is_none();
+        let wanted = is_new_leader || is_orphan && theirs.orders() > ours.orders();
+        if wanted && theirs.epoch() == ours.epoch() {
             return self.on_books(peer, books.seal, books.books);
         }
         Ok(())
@@ -102,8 +105,22 @@ impl Node {
     /// left. The operator's warrant proves our books, though we are no longer trusted.
     pub(super) fn correct_roster(&mut self, link: Link) {
         if !self.chain.roster().may_relay(self.me) && self.chain.books().mandate.orders() > 0 {
-            let ours = self.chain.excerpt().map(Box::new);
-            ours.into_iter().for_each(|ours| self.effects.send(link, Message::Refounded(ours)));
+            self.send_books(link);
+        }
+    }
+
+    /// A new leader may not know that its last seals have committed. It finds out by committing more,
+    /// but the members that it needs for that may first need the model as of those seals, from it.
+    pub(super) fn correct_leader(&mut self, peer: StationId, pulse: &Pulse) {
+        let is_behind = pulse.rooted && pulse.path == [peer] && pulse.round < self.chain.round();
+        if is_behind && self.now - self.applied_at > SECOND {
+            self.send_books(Link::Out(peer));
+        }
+    }
+
+    fn send_books(&mut self, link: Link) {
+        if let Some(ours) = self.chain.excerpt() {
+            self.effects.send(link, Message::Correction(Box::new(ours)));
         }
     }
 

@@ -175,6 +175,7 @@ impl Node {
                 self.fence.hear(horizon, asked_at - age);
             }
         }
+        self.correct_leader(peer, &pulse);
         self.links.handle_pulse(self.now, peer, pulse, self.chain.round());
         Ok(())
     }

@@ -44,7 +44,7 @@ fn the_seeds_that_found_bugs_still_pass() {
         run_seed(Scenario::draw, seed)
             .unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
     }
-    for seed in [576, 13554, 5209, 35849, 43480, 89420, 103099, 133759] {
+    for seed in [576, 13554, 5209, 35849, 43480, 89420, 103099, 133759, 155107] {
         run_seed(Scenario::draw_upheaval, seed)
             .unwrap_or_else(|violation| panic!("upheaval {seed}: {violation}"));
     }

@@ -38,7 +38,7 @@ pub use self::wire::CouncilMessage;
 use self::wire::{Body, Entry, Purpose, RaftMessage, raft_id, station_of};
 use self::writes::Writes;
 use crate::effects::Effects;
-use crate::{Chain, File, Link, Message, Micros, Round, Seal, StationId, encode};
+use crate::{Chain, File, Link, Message, Micros, Round, StationId};
 
 /// A member with this many entries that it cannot drop takes no more.
 const MAX_ENTRIES: usize = 1 << 14;
@@ -186,18 +186,13 @@ impl Council {
         self.delivered += 1;
     }
 
-    /// The proposals that lead up to `seal`, among those that are not known to be committed.
-    pub fn uncommitted_up_to(&self, seal: &Seal) -> Vec<(Round, Bytes)> {
-        let indices = self.log().committed().index + 1..=self.log().last().index;
+    /// The proposals that are not known to be committed, oldest first.
+    pub fn uncommitted(&self) -> Vec<(Round, Bytes)> {
         let proposal = |index| match self.log().get(index)? {
             Entry { purpose: Purpose::Seal(round), data, .. } => Some((*round, data.clone())),
             _ => None,
         };
-        let mut proposals: Vec<_> = indices.filter_map(proposal).collect();
-        proposals.retain(|(round, _)| *round <= seal.round);
-        // A proposal begins with its seal, and each seal names the one before.
-        let leads_there = proposals.last().is_some_and(|(_, data)| data.starts_with(&encode(seal)));
-        if leads_there { proposals } else { Vec::new() }
+        (self.log().committed().index + 1..=self.log().last().index).filter_map(proposal).collect()
     }
 
     pub fn handle_message(

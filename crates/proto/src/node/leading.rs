@@ -11,7 +11,9 @@ use crate::sealer::{Desk, MAX_WINDOW, Proposal, Sealer};
 use crate::steward::Steward;
 use crate::strain::Route;
 use crate::vouchers;
-use crate::{Amendment, CouncilMessage, Event, Order, Rejection, Report, Round, SECOND, StationId};
+use crate::{
+    Amendment, CouncilMessage, Event, Order, Rejection, Report, Round, SECOND, StationId, encode,
+};
 
 /// One term as the root of the tree.
 pub(super) struct Leadership {
@@ -132,7 +134,7 @@ impl Node {
             );
         }
         self.apply_committed();
-        self.rebuild_from_log();
+        self.reconcile_with_log();
         self.take_or_leave_lead();
     }
 
@@ -166,13 +168,23 @@ impl Node {
         }
     }
 
-    /// After a restart the books may be ahead of what the log knows to be committed. Without a leader
-    /// the model would never reach them, and nobody could catch up from us in order to elect one.
-    fn rebuild_from_log(&mut self) {
-        let head = self.chain.head().filter(|_| !self.replica.is_whole(&self.chain));
-        let Some((council, head)) = self.council.as_ref().zip(head) else { return };
-        for (round, bytes) in council.uncommitted_up_to(head) {
-            if self.replica.awaits(round) {
+    /// After a restart, the books or a fragment may be ahead of what the log knows to be committed. Until
+    /// they meet, nobody can catch up from us, and the next commit may be waiting for just that.
+    fn reconcile_with_log(&mut self) {
+        let council = self.council.as_ref().filter(|_| !self.replica.is_whole(&self.chain));
+        let proposals = council.map(Council::uncommitted).unwrap_or_default();
+        // A proposal begins with its seal, and each seal names the one before.
+        let is_head =
+            |bytes: &[u8]| self.chain.head().is_some_and(|seal| bytes.starts_with(&encode(seal)));
+        let has_head = proposals.iter().any(|(_, bytes)| is_head(bytes));
+        // A fragment that is ahead is from before our election, and a leader has all that was committed then.
+        let fragments = self.chain.layout().fragment_ids().filter_map(|id| self.replica.get(id));
+        let newest = fragments.map(|one| one.round).max().filter(|_| self.leadership.is_some());
+        for (round, bytes) in proposals {
+            let fragment_lags =
+                has_head && round <= self.chain.round() && self.replica.awaits(round);
+            let books_lag = round == self.chain.round() + 1 && Some(round) <= newest;
+            if fragment_lags || books_lag {
                 self.apply_proposal(round, &bytes);
             }
         }

@@ -259,15 +259,8 @@ impl Excerpt {
             roster.is_trusted(*signer)
                 && keys.verify(&roster.0[signer.index()].key, &digest, signature)
         };
-        // A leader that is leaving is trusted only by the roster before the order. Ours may be from
-        // before it was ever trusted, and then its voucher is all that we have.
-        let is_newcomer = !known.vouchers.contains_key(signer)
-            && roster
-                .0
-                .get(signer.index())
-                .is_some_and(|one| keys.verify(&one.key, &digest, signature));
-        let still_seated =
-            theirs.leaving.contains_key(signer) && (signed_on(&known.roster) || is_newcomer);
+        // A leader that is leaving is trusted only by the roster before the order.
+        let still_seated = theirs.leaving.contains_key(signer) && signed_on(&known.roster);
         let by_member = (signed_on(&roster) || still_seated)
             && has_sat(*signer, (&self.books.vouchers, &roster), known, keys);
         if !by_member && !ours.is_signed(&digest, signature, keys) {

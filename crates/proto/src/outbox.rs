@@ -171,7 +171,9 @@ impl Outbox {
         let cap = terms.cap_steps(chain.roster().size());
         let (len, mut total, mut as_logged) = (layout.len(fragment), None, None);
         let (mut manifest, mut tried) = (Vec::new(), 0);
-        for (update, state) in ready.take(MAX_OFFERED) {
+        // Fragments take turns in the sequence, so each update that goes early leaves a gap in the ledger.
+        let most = if layout.fragments > 1 { MAX_WEIGHTED } else { MAX_OFFERED };
+        for (update, state) in ready.take(most) {
             if !chain.has_room_for(update.id, &manifest) {
                 continue;
             }

@@ -277,14 +277,22 @@ fn two_voters_wait_for_a_third_that_may_have_joined_them() {
     }
 }
 
-/// Nothing commits without both, so the other has it all.
+/// 2 loses its trust. 1 applies its removal and goes down, while the leader, whose disk is slow, still
+/// commits with 2. So it is not true that either of two voters has every seal.
 #[test]
-fn either_of_two_voters_may_lose_its_disk() {
-    for wiped in [0, 1] {
-        let mut scenario = Scenario { calm_at: CALM_AT, reckless: true, ..Scenario::quiet(4, 1) };
-        scenario.settings.council_size = Some(2);
-        scenario.faults = vec![fault(10_000, 11_000, &[wiped], crash(Loss::Everything))];
-        assert_eq!(World::new(scenario).run().unwrap().disks_lost, 1);
+fn one_voter_of_two_does_not_go_on_without_the_others_disk() {
+    for down_ms in (5_100..6_400).step_by(100) {
+        let mut scenario = Scenario { calm_at: CALM_AT, reckless: true, ..Scenario::quiet(3, 1) };
+        let changes_of_trust = vec![(5 * SECOND, StationId(2))];
+        scenario.operator = Some(Operator { changes_of_trust, refounds: false });
+        scenario.faults = vec![
+            fault(4_990, down_ms + 600, &[0], Harm::SlowDisk),
+            fault(down_ms + 590, down_ms + 610, &[0], Harm::Pause),
+            fault(down_ms, 8_000, &[1], crash(Loss::Unsynced)),
+            fault(7_500, 8_000, &[0], crash(Loss::Everything)),
+            fault(7_500, 20_000, &[2], crash(Loss::Unsynced)),
+        ];
+        World::new(scenario).run_until(19 * SECOND).unwrap();
     }
 }
 

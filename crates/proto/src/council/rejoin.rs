@@ -25,7 +25,7 @@ use super::wire::{Body, Position, Standing};
 use super::{Circumstances, Council, CouncilMessage, send};
 use crate::effects::Effects;
 use crate::links::BEAT;
-use crate::{Micros, StationId};
+use crate::{Micros, Round, StationId};
 
 /// More terms than any failing election goes through.
 pub(super) const TERM_LEAP: u64 = 1 << 20;
@@ -53,6 +53,8 @@ pub(super) struct Inquiry {
     leaderless_since: Micros,
     answers: BTreeMap<StationId, Standing>,
     witnesses: Vec<StationId>,
+    /// The last round in the books of everyone who has answered. It is all that a witness can tell us.
+    testimony: BTreeMap<StationId, Round>,
 }
 
 impl Inquiry {
@@ -64,6 +66,7 @@ impl Inquiry {
             leaderless_since: now,
             answers: BTreeMap::new(),
             witnesses: Vec::new(),
+            testimony: BTreeMap::new(),
         }
     }
 
@@ -75,6 +78,7 @@ impl Inquiry {
                 self.raise_to = 0;
             }
         }
+        self.testimony.insert(from, standing.sealed);
         self.answers.insert(from, standing);
     }
 
@@ -86,8 +90,15 @@ impl Inquiry {
         let latest = self.answers.values().map(|standing| &standing.voters).max();
         let voters = latest.map_or(&[][..], |(_, voters)| voters);
         let longest = self.answers.values().max_by_key(|standing| standing.last);
+        let is_known = |id: &&StationId| {
+            voters
+                .iter()
+                .filter_map(|voter| self.answers.get(voter))
+                .any(|one| one.proposed.contains(id))
+        };
         let joining = longest.filter(|_| voters.len() == 2).map(|standing| &standing.proposed);
-        let all: BTreeSet<_> = voters.iter().chain(joining.into_iter().flatten()).collect();
+        let all: BTreeSet<_> =
+            voters.iter().chain(joining.into_iter().flatten().filter(is_known)).collect();
         all.into_iter().copied().collect()
     }
 
@@ -101,17 +112,13 @@ impl Inquiry {
             voters.iter().filter_map(|id| self.answers.get(id)).filter(counts).collect();
         let logs = answers.iter().filter_map(|standing| standing.last);
         let majority = voters.len() / 2 + 1;
-        // Of two voters, either has every entry that has committed, unless one was about to leave.
-        let stays = |one: &&Standing| voters.iter().all(|id| one.proposed.contains(id));
-        let is_pair =
-            voters.len() == 2 && answers.iter().any(|one| one.last.is_some() && stays(one));
-        let everyone =
-            answers.len() == voters.len() && (logs.clone().count() >= majority || is_pair);
+        let everyone = answers.len() == voters.len() && logs.clone().count() >= majority;
         let has_waited = now - self.leaderless_since > grace;
         let enough = logs.clone().count() > majority && has_waited;
-        let witnessed = has_waited || self.witnesses.iter().all(|id| self.answers.contains_key(id));
+        let witnessed =
+            has_waited || self.witnesses.iter().all(|id| self.testimony.contains_key(id));
         let logged = answers.iter().map(|standing| standing.logged).max();
-        let forgotten = self.answers.values().any(|standing| Some(standing.sealed) > logged);
+        let forgotten = self.testimony.values().max().copied() > logged;
         if !(everyone || enough) || !witnessed || forgotten {
             return None;
         }
@@ -139,12 +146,12 @@ impl Rejoin {
 impl Council {
     pub(super) fn standing(&self) -> Standing {
         let raft = &self.raft.raft;
-        let has_log = self.members().any(|id| id == self.me);
         let last = Position { term: raft.raft_log.last_term(), index: raft.raft_log.last_index() };
         let led = raft.leader_id != 0 && raft.election_elapsed < ELECTION_TICKS;
         let voters = (self.log().applied.position, self.log().applied.voters.clone());
         let (logged, sealed) = (self.log().round_at(last.index), self.sealed);
-        let (last, proposed) = (has_log.then_some(last), self.log().proposed_voters());
+        let (last, proposed) =
+            (Some(last).filter(|last| last.index > 0), self.log().proposed_voters());
         Standing { term: raft.term, last, led, voters, proposed, logged, sealed }
     }
 
@@ -159,17 +166,18 @@ impl Council {
     /// A station that is no member may be one's witness, or ask us to be its own. It changes no term.
     pub fn handle_stranger(
         &mut self,
-        now: Micros,
         from: StationId,
         message: CouncilMessage,
         effects: &mut Effects,
     ) {
-        match message.0 {
-            Body::Rejoin { nonce, .. } => {
+        match (message.0, &mut self.rejoin) {
+            (Body::Rejoin { nonce, .. }, _) => {
                 send(from, Body::Standing { nonce, standing: self.standing() }, effects);
             }
-            Body::Standing { .. } if self.witnesses().contains(&from) => {
-                self.handle_message(now, from, message, effects);
+            (Body::Standing { nonce, standing }, Rejoin::Asking(inquiry))
+                if nonce == inquiry.nonce =>
+            {
+                inquiry.testimony.insert(from, standing.sealed);
             }
             _ => {}
         }
@@ -219,9 +227,9 @@ impl Council {
                     inquiry.witnesses =
                         others.into_iter().filter(|id| *id != self.me).take(WITNESSES).collect();
                 }
-                // A recruit with no log must not raise the terms of a council that it is no part of.
+                // A recruit must not raise the terms of a council that it is no part of yet.
                 let mut voters = inquiry.latest_voters();
-                if standing.last.is_none() && !voters.contains(&self.me) {
+                if !members.members().chain(voters.iter().copied()).any(|id| id == self.me) {
                     voters.clear();
                 }
                 if let Some(floor) = inquiry.review(now, &voters, 4 * timeout) {
@@ -255,18 +263,16 @@ mod tests {
     use super::*;
 
     fn floor_from(logs: &[Option<u64>], voters: u32) -> Option<u64> {
-        floor_amid_change(logs, voters, voters)
-    }
-
-    /// The logs end with an entry that would make the first `proposed` stations the voters.
-    fn floor_amid_change(logs: &[Option<u64>], voters: u32, proposed: u32) -> Option<u64> {
         let voters: Vec<_> = (0..voters).map(StationId).collect();
         let mut inquiry = Inquiry::new(0, 0);
         let mut ask = || {
             for (id, index) in voters.iter().zip(logs) {
                 let last = index.map(|index| Position { term: 1, index });
-                let (term, proposed) = (inquiry.raise_to, (0..proposed).map(StationId).collect());
-                inquiry.note(10, *id, Standing { term, last, proposed, ..Standing::default() });
+                inquiry.note(
+                    10,
+                    *id,
+                    Standing { term: inquiry.raise_to, last, ..Standing::default() },
+                );
             }
             inquiry.review(10, &voters, 5)
         };
@@ -285,11 +291,5 @@ mod tests {
         assert_eq!(floor_from(&[None, Some(9), Some(9), Some(9)], 5), None);
         assert_eq!(floor_from(&[None, Some(9), Some(8)], 3), Some(9));
         assert_eq!(floor_from(&[None, None, Some(8)], 3), None);
-    }
-
-    #[test]
-    fn one_log_of_two_is_enough_unless_the_other_voter_may_have_gone_on_alone() {
-        assert_eq!(floor_from(&[None, Some(9)], 2), Some(9));
-        assert_eq!(floor_amid_change(&[None, Some(9)], 2, 1), None);
     }
 }

@@ -94,7 +94,8 @@ impl Node {
         }
         let is_orphan = self.uplink.parent().is_none() && self.leadership.is_none();
         let is_new_leader = self.leadership.is_some() && self.sealer().is_none();
-        let wanted = is_new_leader || is_orphan && theirs.orders() > ours.orders();
+        let wanted = is_new_leader && self.chain.roster().is_trusted(peer)
+            || is_orphan && theirs.orders() > ours.orders();
         if wanted && theirs.epoch() == ours.epoch() {
             return self.on_books(peer, books.seal, books.books);
         }

@@ -157,6 +157,17 @@ impl Node {
         if seal.round <= self.chain.round() {
             return Ok(());
         }
+        // A leader that is leaving has only its own word for having been trusted, unless our roster
+        // says so. That is no offence, but we must wait for its successor's books.
+        let (signer, roster) = (seal.signer, self.chain.roster());
+        if books.mandate.leaving.contains_key(&signer) && !roster.is_trusted(signer) {
+            if self.uplink.parent().is_some_and(|parent| parent.station == peer) {
+                let reason = "the parent's books cannot be checked yet";
+                self.uplink.shunned.add(self.now, peer, Some(reason));
+                self.change_parent(None, reason);
+            }
+            return Ok(());
+        }
         let excerpt = Excerpt { seal, books };
         excerpt.check(self.chain.books(), &*self.keys)?;
         if excerpt.books.mandate.epoch() != self.chain.books().mandate.epoch() {

@@ -1,5 +1,6 @@
 //! This station as a member of the council, and as its leader.
 
+use bytes::Bytes;
 use rand::Rng;
 
 use super::Node;
@@ -12,7 +13,7 @@ use crate::steward::Steward;
 use crate::strain::Route;
 use crate::vouchers;
 use crate::{
-    Amendment, CouncilMessage, Event, Order, Rejection, Report, Round, SECOND, StationId, encode,
+    Amendment, CouncilMessage, Event, Order, Rejection, Report, Round, SECOND, Seal, StationId,
 };
 
 /// One term as the root of the tree.
@@ -69,7 +70,7 @@ impl Node {
             Some(council) if seated || council.members().any(|member| member == peer) => {
                 council.handle_message(self.now, peer, message, &mut self.effects);
             }
-            Some(council) => council.handle_stranger(self.now, peer, message, &mut self.effects),
+            Some(council) => council.handle_stranger(peer, message, &mut self.effects),
             None => self.outsider.answer(peer, &message, self.chain.round(), &mut self.effects),
         }
         Ok(())
@@ -174,12 +175,17 @@ impl Node {
         let council = self.council.as_ref().filter(|_| !self.replica.is_whole(&self.chain));
         let proposals = council.map(Council::uncommitted).unwrap_or_default();
         // A proposal begins with its seal, and each seal names the one before.
-        let is_head =
-            |bytes: &[u8]| self.chain.head().is_some_and(|seal| bytes.starts_with(&encode(seal)));
-        let has_head = proposals.iter().any(|(_, bytes)| is_head(bytes));
-        // A fragment that is ahead is from before our election, and a leader has all that was committed then.
-        let fragments = self.chain.layout().fragment_ids().filter_map(|id| self.replica.get(id));
-        let newest = fragments.map(|one| one.round).max().filter(|_| self.leadership.is_some());
+        let seal_of = |(_, bytes): &(Round, Bytes)| postcard::from_bytes::<Seal>(bytes).ok();
+        let seals: Vec<_> = proposals.iter().filter_map(seal_of).collect();
+        let has_head = self.chain.head().is_some_and(|head| seals.contains(head));
+        // A fragment that is ahead is from before our election, and a leader has all that was
+        // committed by then.
+        let is_stepped = |seal: &&Seal| {
+            let fragment = self.replica.get(self.chain.layout().fragment_of(seal.round));
+            fragment.is_some_and(|one| (one.round, one.digest) == (seal.round, seal.state))
+        };
+        let stepped = seals.iter().rfind(is_stepped).filter(|_| self.leadership.is_some());
+        let newest = stepped.map(|seal| seal.round);
         for (round, bytes) in proposals {
             let fragment_lags =
                 has_head && round <= self.chain.round() && self.replica.awaits(round);

@@ -9,13 +9,18 @@ use crate::{Happening, Phase, Record, World};
 
 const PROMISE: &str = "progress";
 
-/// Every station that runs has had a verdict on an update that it accepted after `since`.
+/// Every station that runs has had a verdict on an update that it accepted after `since`, and made from
+/// a model no older than that.
 pub fn serves_everyone(world: &World, since: Micros) -> Checked {
     let record = world.record();
     let recent = record.seals.iter().rev().take_while(|sealed| sealed.at > since);
     let ids = recent.flat_map(|sealed| sealed.manifest.iter().map(|entry| entry.id));
-    let served: BTreeSet<_> =
-        ids.filter(|id| record.updates[id].at > since).map(|id| id.origin).collect();
+    let sealed_by_then = record.seals.iter().rfind(|sealed| sealed.at <= since);
+    let oldest_base = sealed_by_then.map_or(Round(0), |sealed| sealed.seal.round);
+    let is_fresh = |id: &UpdateId| {
+        record.updates[id].at > since && record.updates[id].update.base >= oldest_base
+    };
+    let served: BTreeSet<_> = ids.filter(is_fresh).map(|id| id.origin).collect();
     let stalled = record.seals.last().is_none_or(|sealed| sealed.at + 10_000_000 < world.now());
     require!(!stalled, "nothing is sealed after round {}", record.round());
     let starved: Vec<_> = world

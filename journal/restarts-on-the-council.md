@@ -55,8 +55,48 @@ A disk from when its station was the only voter says that it may seal alone. Can
 
 So the limit is narrower, and not gone. A founder that reaches none of those stations cannot tell its old
 disk from its first start, and one whose old roster names nobody else has no one to ask. It forks the run if
-it also has a third of that roster with it. The same check, that no answer shows a seal which the logs lack,
-makes a council with too many old disks stay down where it used to seal its last rounds again.
+it also has a third of that roster with it.
+
+At first only a lone voter asked. A council of three with three old disks then sealed round 30 twice, while three
+other stations that knew better stood by. Now every council asks, and that one stays down. It costs a restarted council
+up to a second, when one of the eight is away. A witness is believed only about its last round: in the first version
+its answer was filed with the members', so one liar could have named the voters.
+
+## Two voters
+
+A council passes through two voters when it grows from one, or when the operator removes one of three. We had
+checked that a majority plus one shares two disks with every majority of the *same* voters. Across a change of one seat
+that holds too, for every size but this one: two voters share only one disk with a majority of three.
+
+That was found on paper, while tracing a stall, and no seed had met it. One voter stores the entry that adds the third
+and hears no more, the other two seal on, and the first meets one of those with an old disk. A directed test, which
+tries a cut every 4 ms, then **forked the run with one old disk and three voters**, inside the stated tolerance.
+
+| option | result |
+| --- | --- |
+| Two voters also wait for a third that their logs would add, and count its log | No fork. But 4 seeds of 200,000 stalled for good: the third had the longest log, and as a learner could not stand |
+| The same, and that learner may stand. It needs both votes, which is a majority either way | Chosen |
+| Go from one voter to three in one joint change | Not built. A run with two stations present would still have two voters |
+
+**A wrong guess.** Nothing commits without both of two voters, so we let either one go on when the other's disk was
+empty. A reviewer forked that in 24 of 26 timings, where it had stalled before. Just after three voters become two, a
+leader with a slow disk still commits with the one that is leaving. The shortcut is in 1PAIR, and its
+refutation is now a test. With an old disk in place of the empty one, that case forks with or without the shortcut,
+unless a witness answers. It remains a limit: with two voters, no member's disk may be lost.
+
+## State that is ahead of the log
+
+A commit is written to the log only with the next entry, to save a sync in every round. The books and the fragments are
+saved on their own. So after a blackout any of them can be ahead of what every log knows to be committed. A new leader
+normally settles that with its first commit. But a member that is far behind takes no entries until it has the model,
+and nobody serves a model that does not match its books. Six upheavals stalled for good in that circle.
+
+| option | |
+| --- | --- |
+| Sync every commit | It doubles a member's syncs, and other stations' books can still be ahead. Not built |
+| Let a member take entries before it has the model | A majority could then hold a log that none of them can replay. Not built |
+| Take an entry for committed if its seal is in our books | Built, and dropped before it met a failure. A leader can propose the very same seal in two terms, and Raft would then have committed the wrong entry |
+| Replay such entries into the model, and leave Raft's marks alone. A new leader also takes newer books from others | Chosen |
 
 ## Whose books to believe
 
@@ -70,3 +110,8 @@ any trusted station. One trusted liar could hand it a made-up model.
 | The leader signs a *voucher* when it first seats a station, and the books keep it | Chosen. At most one for each station, of about 70 bytes. They lead from any signer back to a founder or the operator |
 
 A present or former member can still make up books. Ruling out former members needs the first option.
+
+A leader that the operator has demoted signs until it has handed over, and a station with a very old roster may never
+have known it as trusted (seed 199614). We first let its voucher stand in for that. A reviewer then made up books with
+two partly trusted stations, one of them a former member. Now such books are neither taken nor held against the sender,
+and the station waits for the next leader's.

@@ -80,7 +80,7 @@ tries a cut every 4 ms, then **forked the run with one old disk and three voters
 
 **A wrong guess.** Nothing commits without both of two voters, so we let either one go on when the other's disk was
 empty. A reviewer forked that in 24 of 26 timings, where it had stalled before. Just after three voters become two, a
-leader with a slow disk still commits with the one that is leaving. The shortcut is in 1PAIR, and its
+leader with a slow disk still commits with the one that is leaving. The shortcut is in b905e10, and its
 refutation is now a test. With an old disk in place of the empty one, that case forks with or without the shortcut,
 unless a witness answers. It remains a limit: with two voters, no member's disk may be lost.
 
@@ -95,7 +95,7 @@ and nobody serves a model that does not match its books. Six upheavals stalled f
 | --- | --- |
 | Sync every commit | It doubles a member's syncs, and other stations' books can still be ahead. Not built |
 | Let a member take entries before it has the model | A majority could then hold a log that none of them can replay. Not built |
-| Take an entry for committed if its seal is in our books | Built, and dropped before it met a failure. A leader can propose the very same seal in two terms, and Raft would then have committed the wrong entry |
+| Take an entry for committed if its seal is in our books | Built (eea8215), and dropped before it met a failure. A leader can propose the very same seal in two terms, and Raft would then have committed the wrong entry |
 | Replay such entries into the model, and leave Raft's marks alone. A new leader also takes newer books from others | Chosen |
 
 ## Whose books to believe
@@ -112,6 +112,6 @@ any trusted station. One trusted liar could hand it a made-up model.
 A present or former member can still make up books. Ruling out former members needs the first option.
 
 A leader that the operator has demoted signs until it has handed over, and a station with a very old roster may never
-have known it as trusted (seed 199614). We first let its voucher stand in for that. A reviewer then made up books with
+have known it as trusted (seed 199614). We first let its voucher stand in for that (03c6ea5). A reviewer then made up books with
 two partly trusted stations, one of them a former member. Now such books are neither taken nor held against the sender,
 and the station waits for the next leader's.

@@ -124,6 +124,21 @@ fn a_lone_voter_that_loses_its_trust_hands_over() {
     world.run().unwrap();
 }
 
+#[test]
+fn an_order_leaves_three_voters_while_there_is_a_successor() {
+    let mut scenario = Scenario { calm_at: CALM_AT, ..Scenario::quiet(6, 1) };
+    scenario.settings.council_size = Some(3);
+    let changes_of_trust = vec![(5 * SECOND, StationId(2))];
+    scenario.operator = Some(Operator { changes_of_trust, refounds: false });
+    let mut world = World::new(scenario);
+    for at_ms in (4_000..10_000).step_by(10) {
+        world.run_until(at_ms * MS).unwrap();
+        let voters = world.nodes().filter(|(_, node)| node.status().voting).count();
+        assert!(voters >= 3, "{voters} voters at {at_ms} ms");
+    }
+    assert!(!world.record().council().contains(&StationId(2)));
+}
+
 /// A leader with a slow disk makes way. That must not go on for ever when nobody's is any better.
 #[test]
 fn rounds_are_still_sealed_when_every_disk_takes_seconds_to_sync() {

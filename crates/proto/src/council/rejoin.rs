@@ -198,9 +198,14 @@ impl Council {
     /// it will never vote again, and without knowing so we would go on counting it among the voters.
     pub(super) fn learn_commit(&mut self, entry: Position) {
         let raft = &mut self.raft.raft;
+        let may_learn =
+            raft.state != StateRole::Leader && entry.index <= raft.raft_log.last_index();
         // A candidate must not have its voters changed in the middle of a count.
-        if raft.state == StateRole::Follower && entry.index <= raft.raft_log.last_index() {
-            raft.raft_log.maybe_commit(entry.index, entry.term);
+        if may_learn
+            && raft.raft_log.maybe_commit(entry.index, entry.term)
+            && raft.state != StateRole::Follower
+        {
+            raft.become_follower(raft.term, 0);
         }
     }
 

@@ -138,12 +138,17 @@ impl Watch {
 
         // A voter goes only once its successor votes, so a repair never leaves the council smaller.
         let is_full = well.iter().filter(|id| votes(id)).count() >= size;
+        let is_free = |id| !lost.contains(&id) && is_alive(id);
+        let recruit = || recruit(settings, tip.roster(), &well, &is_free);
         // An operator's order waits only until the rest have a majority: there may be no successor.
+        // If there is one, it does not take the council under three voters, where no disk may be lost.
         // A leader that is leaving hands over instead, and the next one removes it.
         let present = |id: &&StationId| votes(id) && (**id == me || self.seats[id].is_heard(now));
         let can_spare = |id: &StationId| {
             let rest = seats.iter().filter(present).filter(|seat| *seat != id);
+            let has_successor = || !well.iter().all(votes) || recruit().is_some();
             2 * rest.count() >= members.voters.len()
+                && (members.voters.len() > 3 || !has_successor())
         };
         let may_go =
             |id: &StationId| is_full || !votes(id) || can_spare(id) && leaving.contains_key(id);
@@ -160,8 +165,7 @@ impl Watch {
         }
         let mut newcomers = well.iter().filter(|id| !votes(id));
         newcomers.find_map(|id| self.welcome(now, *id, members).map(Move::Raft)).or_else(|| {
-            let is_free = |id| !lost.contains(&id) && is_alive(id);
-            let seats = [seats.clone(), vec![recruit(settings, tip.roster(), &well, &is_free)?]];
+            let seats = [seats.clone(), vec![recruit()?]];
             Some(Move::Books(Amendment::Council(seats.concat())))
         })
     }

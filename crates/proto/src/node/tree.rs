@@ -232,6 +232,10 @@ impl Node {
         self.plan =
             Plan::new(&self.genesis.settings, &books.roster, &books.council, &books.benched);
         self.uplink.set_choices(self.plan.choices(&books.roster, self.me));
+        // They may have dialled before we knew that we are no relay.
+        for guest in self.children.guests.keys().copied().collect::<Vec<_>>() {
+            self.correct_roster(Link::In(guest));
+        }
     }
 
     pub(super) fn advance_tree(&mut self) {

@@ -9,8 +9,8 @@ use crate::{Happening, Phase, Record, World};
 
 const PROMISE: &str = "progress";
 
-/// Every station that runs has had a verdict on an update that it accepted after `since`, and made from
-/// a model no older than that.
+/// Every station that runs has had a verdict, for each fragment, on an update that it accepted after
+/// `since` and made from a model no older than that.
 pub fn serves_everyone(world: &World, since: Micros) -> Checked {
     let record = world.record();
     let recent = record.seals.iter().rev().take_while(|sealed| sealed.at > since);
@@ -20,13 +20,16 @@ pub fn serves_everyone(world: &World, since: Micros) -> Checked {
     let is_fresh = |id: &UpdateId| {
         record.updates[id].at > since && record.updates[id].update.base >= oldest_base
     };
-    let served: BTreeSet<_> = ids.filter(is_fresh).map(|id| id.origin).collect();
+    let served: BTreeSet<_> =
+        ids.filter(is_fresh).map(|id| (id.origin, record.updates[&id].update.fragment)).collect();
     let stalled = record.seals.last().is_none_or(|sealed| sealed.at + 10_000_000 < world.now());
     require!(!stalled, "nothing is sealed after round {}", record.round());
     let starved: Vec<_> = world
         .honest_nodes()
         .map(|(id, _)| id.0)
-        .filter(|id| !served.contains(&StationId(*id)))
+        .filter(|id| {
+            record.layout.fragment_ids().any(|one| !served.contains(&(StationId(*id), one)))
+        })
         .collect();
     require!(starved.is_empty(), "stations {starved:?} starve");
     Ok(())

@@ -158,7 +158,8 @@ impl Council {
         if office.awaited.0 <= log.committed {
             office.awaited = (log.last_index(), now);
         }
-        for member in self.raft.store().applied.members() {
+        // A learner that was spared would fall behind, queue again when it was next fed, and never vote.
+        for &member in &self.raft.store().applied.voters {
             let queued = (SLOW_BACKLOG..u32::MAX).contains(&effects.backlog(Link::Out(member)));
             if !queued || around.relying.contains(&member) {
                 office.queued_since.remove(&member);

@@ -21,6 +21,7 @@ are from the code of the time. [results.md](results.md) has the latest ones.
 - [a-slow-leader.md](a-slow-leader.md): a slow disk or link at the centre, and where a failover's time goes
 - [slow-links-and-crowded-machines.md](slow-links-and-crowded-machines.md) and [slow-disks.md](slow-disks.md)
 - [gauges.md](gauges.md): measuring a slow link rather than its queue
+- [leaving-a-parent.md](leaving-a-parent.md): a relay that swallows sums, and two needless moves
 - [limits-in-sweeps.md](limits-in-sweeps.md): why `outages` refuses updates and down-weights none
 - [operator.md](operator.md): orders, the close of a run, and recovery
 - [census.md](census.md): how any station answers for the whole run

@@ -82,7 +82,8 @@ tries a cut every 4 ms, then **forked the run with one old disk and three voters
 empty. A reviewer forked that in 24 of 26 timings, where it had stalled before. Just after three voters become two, a
 leader with a slow disk still commits with the one that is leaving. The shortcut is in b905e10, and its
 refutation is now a test. With an old disk in place of the empty one, that case forks with or without the shortcut,
-unless a witness answers. It remains a limit: with two voters, no member's disk may be lost.
+unless a witness answers. It remains a limit: with two voters, no member's disk may be lost. An operator's order used to
+take a council of three through two even with spare stations at hand. It now waits for the successor's vote.
 
 ## State that is ahead of the log
 

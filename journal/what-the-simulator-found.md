@@ -2,7 +2,7 @@
 
 The protocol met the simulator before it met a socket, and passed 196 of its first 200 seeds. No seed
 has found an update counted twice or a wrong sum. One bug lost accepted updates, at the close of a run.
-Three seeds forked a run or were about to: one showed a limit that had not been written down, and two
+Three early seeds forked a run or were about to: one showed a limit that had not been written down, and two
 were bugs. The rest stopped or starved
 a cluster for good, or for longer than the 60 s allowed. Most needed two or three faults at once.
 
@@ -74,32 +74,63 @@ At 3c0b55d, six of seeds 0 to 99,999 failed. Five are fixed:
 | 33009 | An honest offer is rejected | A paused leader, since deposed, gave its old horizon as fresh | After a pause it vouches for none until it commits again |
 | 55220 | An update is not sealed in time | With the norm bound lifted, it no longer fitted a finer grid | More room under that cap |
 
-## Still open
-
-At fd90133, 99,999 of seeds 0 to 99,999 passed, and 48079 did not. At 8fcd808 a sweep was stopped after
-seeds 0 to 49,999, of which five failed. None lost an update or sealed anything wrongly.
+At fd90133, 48079 was the only failure among those seeds. At 8fcd808 five of the first 50,000 failed, and at 968277c two of
+the 100,000: 42907 and 70462, which are in the next section.
 
 | seed | symptom | cause | fix |
 | --- | --- | --- | --- |
 | 6370, 45687 | A station misses a dozen rounds in a row | In 6370, after a jump of a clock, the cap on a child's deadline still came from pings before the jump. 45687 was not traced, and passes with the same fix | The cap follows the latest pings (8167b70) |
 | 32419, 41216 | Sealing stops for good | The fix for 3214 dropped a leaver's committed entries, though its checkpoints were older. Seated again, left as the only voter and restarted, it could not rebuild the model | It keeps the entries too (968277c) |
-| 42907 | A station misses its rounds for two seconds | A member deep in the tree has each seal from Raft before its parent has it. It offers at the very horizon, and the parent does not know yet that the round is open | **None.** It ends when the window grows |
 
-At 968277c, **99,998 of seeds 0 to 99,999 pass** (`relaywood-sim run 100000`, 6 minutes on 24 threads), with
-41.4 million accepted updates, 1.4 million faults and 130,000 lost disks. Neither failure loses an update or stops
-the run. One is 42907. In 70462, a station that has had no seals for a minute cuts an update only every 4 s, by
-design, and is then partitioned; the checker wants one within 2.4 s. Why the checker took it for a station at work
-is not traced, and neither side has been changed.
+## Beyond the first hundred thousand
 
-**One directed test is kinder than it looks.** A message that `Harm::Withhold` drops is never reported as sent,
-so a culprit with several children takes its own link for slow, and lets them go. With `Harm::Swallow`, which does report them,
-`nobody_goes_back_to_a_parent_that_withholds_seals` fails: a leaf moves under the culprit 9.7 s into the
-fault. The culprit's children there were members, which have their seals from Raft and so stay away from it for
-only 5 s at first. That test still uses `Withhold`, as the cure is a change to the protocol.
+Any change to the protocol gives every seed a new course, so mending the last two failures only draws again. We went on
+to about a million runs of ordinary seeds, up to 600,000, and half a million upheavals, mending as we went. About one ordinary run in
+40,000 failed, and about half of those were stalls for good. None lost or doubled an update.
 
-**The pinned seeds prove less than they did.** A liar now draws from six attacks rather than four, and a quarter of
-the seeds have gained a slow disk, so a seed may no longer reach the bug that it once found. The suite runs 900 seeds
-rather than 600, so that each old attack is tried as often as before.
+Tracing them led to [two real forks](restarts-on-the-council.md#two-voters), which no seed had met. It also showed that
+a lone voter that was demoted could seat and unseat its successor for ever, which no checker minds. With that mended, the changes
+of council in 100,000 seeds fell from 87,000 to 39,000.
+
+| seed | symptom | cause | fix |
+| --- | --- | --- | --- |
+| 42907 | A station misses its rounds for two seconds | We had blamed a member for offering ahead of its parent. In truth, rounds had just been shortened, and the loop's correction for longer rounds made it negative. Taken as zero, it made the true loop look like a jump, so the horizon stayed too near | Correct by the schedule's own rounds, and drop a negative span |
+| 70462 | A station cut off for a minute accepts nothing for 3 s | It cut ever more rarely, by design. The checker judges more stations than its comment says, as a later settlement counts as being at work | The checker stays as it is. A station logs every second until 256 sweeps wait |
+| 333040, 336390 | The books outgrow their limit | That longer backlog drained one fragment at a time, and each update left a gap in the ledger | With several fragments an offer has at most 16 updates |
+| 14581 | Offers miss, with `relaying = once` | A deadline was put back after the relay had sent its one parcel | It may send again |
+| 106939 | A leaf starves for good | After a clock jump it was told to aim eight long rounds ahead, further than the horizon moves for a leaf | At most 2 s, or two rounds |
+| 197701 | A liar's parcel is sealed, a billionth over the cap | The allowance for rounding | None for a lone origin |
+| 153853, 166442 | An honest station in quarantine | Just demoted, it still passed on its children's census notes | That is no offence |
+| 470406 | Two wiped stations never find the run | A demoted station hands over its books when dialled, and had not yet known that it was demoted | It does so again when it learns |
+| 199614 | Honest books are rejected | Their signer was leaving, and unknown to a very old roster | [Wait for the next leader's](restarts-on-the-council.md#whose-books-to-believe) |
+| 115831, 144591 | Elected again and again, and nothing sealed | The only member with the whole log was resting, and stood down before it had sent anything | It first commits an entry |
+| 548989 | A recruit never gets its vote | On a slow link it was spared entries, fell behind, queued, and was spared again | Learners are not spared |
+| upheaval 5209, and 499534 | No leader | The only one that knew a removal had committed was the member removed | It says so when it asks to rejoin |
+| 182504, 197340 | The same | One of two voters had no log, or one from before its invitation, and so never voted | It takes a floor and votes |
+| 90287, 97662, 168681, 186917 | The same | Our own fix for a fork: the floor was a learner's log | That learner may stand |
+| upheavals 35849, 43480 | A leader that can commit nothing | A member found a donor for the model, and at once went back to its planned parent | Not to one that is behind its books |
+| upheavals 89420, 103099, 133759, 155107 | The same, or no leader | [State that is ahead of the log](restarts-on-the-council.md#state-that-is-ahead-of-the-log) | See there |
+
+**At 40d6382, all of seeds 0 to 99,999 pass** (`relaywood-sim run 100000`, under 6 minutes on 28 threads), with 43.4 million
+accepted updates, 1.35 million faults and 130,000 lost disks. So do upheavals 0 to 99,999, with 2.1 million faults and
+225,000 lost disks. But we mended whatever failed among those. FRESH
+
+## Still open
+
+These failed on the way, and were left. None is a wrong model or a lost update of an honest station.
+
+| seed | symptom | cause |
+| --- | --- | --- |
+| 140274, 588285 | A finished run does not close within 60 s | A liar spoils half of its own offers, and the leader waits while any of them still arrive. Closing sooner would strand the backlog of an honest station that was wrongly accused. The operator can remove it |
+| 435193 | Offers miss for nearly two seconds | After every link had been at 4 kbit/s, a relay blamed the leader for its misses, and had no other parent to take |
+| 341124, 353854 | `cut_off` objects | Rounds had grown to about 3 s, and a station cuts once a round. The checker supposes that they last at most 0.5 s |
+| 494597 | `exactly_once` objects | A liar sent a copy of its offer to a later round, and then reported the wrong round for it. The seal was right. The checker holds liars to the truth |
+
+A reviewer found one more by hand. If a lone voter is first promoted and then demoted, and its only possible successor is
+far behind with the founding roster, that successor never catches up. The run goes on under the demoted leader.
+
+**A pinned seed proves less than a directed test.** It takes a new course with each change, and may no longer reach the bug
+that it once found. Most of the fixes in the section before this have only such a seed behind them.
 
 ## Where the simulator was wrong
 
@@ -114,6 +145,11 @@ Each of these changed a test after it had failed, so each is listed.
 - **Greedy trainers run with `scrutiny` off.** They push at the cap for ever, to test the norm bound, and
   that is the very attack that scrutiny was later added to catch.
 - **A lone founder's old disk**, above.
+- **A withholder saw its own queue**, and so let its children go. It no longer does ([leaving-a-parent.md](leaving-a-parent.md)).
+- **The trainer stopped while a fragment caught up** (seed 311395). A real one keeps its old weights, and now this one does.
+  That alone would have hidden a node that never gives weights again: with such a bug put in, 118 of 150 seeds had failed,
+  and now none did. So a recovery must now bring fresh work for every fragment, and 117 fail. Two reviewers found that gap
+  and its remainder.
 
 ## Speed
 

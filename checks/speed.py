@@ -11,6 +11,8 @@ from .run import Finding, Run
 from .safety import ONSET_S
 
 LEAST_PACE = 0.95
+#: A station that is cut off logs about once a second, until 256 updates wait. Both have a margin.
+CUT_OFF_WAIT_S, SHORT_BACKLOG = 2.0, 200
 
 
 def _arrivals(run: Run) -> np.ndarray:
@@ -204,6 +206,24 @@ def acceptance(run: Run) -> Finding:
     return found
 
 
+def keeps_logging(run: Run) -> Finding:
+    """A station that is cut off logs its work promptly, while its backlog is short."""
+    found, longest_s = Finding(), 0.0
+    for station in (station for station in run.plan.stations if not station.wild):
+        accepted = sorted(update[1] for update in run.stories[station.number]["accepted"])
+        stops = run.faults_on(station.number, STOPPED | BAD_DISK)
+        for cut in run.faults_on(station.number, AWAY - STOPPED):
+            # After a restart it accepts nothing until it has heard from the leader.
+            end_s = min([cut.end_s, *(f.begin_s for f in stops if f.end_s > cut.begin_s)])
+            times = [cut.begin_s, *(t for t in accepted if cut.begin_s < t < end_s), end_s]
+            wait_s = np.diff(times[:SHORT_BACKLOG]).max() - 1 / station.steps_per_s
+            longest_s = max(longest_s, wait_s)
+            breach = f"station {station.number} put off logging by {wait_s:.1f} s in {cut.name}"
+            found.require(wait_s <= CUT_OFF_WAIT_S, breach)
+    found.figures = {"longest_wait_s": round(longest_s, 3)}
+    return found
+
+
 def health(run: Run) -> Finding:
     """A station says that it is unwell while it is cut off or its disk refuses writes, and that it
     is well again afterwards."""
@@ -265,4 +285,14 @@ def accuracy(run: Run) -> Finding:
     return found
 
 
-CHECKS = [delivery, losses_are_recent, repair, pace, acceptance, health, faults_bit, accuracy]
+CHECKS = [
+    delivery,
+    losses_are_recent,
+    repair,
+    pace,
+    acceptance,
+    keeps_logging,
+    health,
+    faults_bit,
+    accuracy,
+]

@@ -244,6 +244,13 @@ def a_station_that_is_cut_off_drops_its_steps(run):
     run.faults.append(Fault("the cut", "cut", [0], 0, 45))
 
 
+@caught_by(speed.keeps_logging, "station 0 put off logging")
+def a_station_that_is_cut_off_logs_too_rarely(run):
+    run.faults.append(Fault("the cut", "cut", [0], 0, 45))
+    gap_s = 2.1 + 1 / run.plan.stations[0].steps_per_s
+    run.stories[0]["accepted"] = [[f"0/0/{k}", k * gap_s, 1, 1.0, 0, 0] for k in range(30)]
+
+
 @caught_by(speed.health, "well during the cut")
 def a_station_that_is_cut_off_says_that_it_is_well(run):
     run.faults.append(Fault("the cut", "cut", [0], 0, 45))

@@ -59,6 +59,17 @@ Each of the first four passes found something new.
 13. **Not fixed:** in one pass, a region still held four of the seven seats 20 s after a cut had healed. It
     had three 10 s later. Losing that region meanwhile would have paused sealing.
 
+### On `40d6382`
+
+Both passes held every check.
+
+14. **Not fixed: rounds still grow for a while after the long cut heals.** They reached 0.27 s in one pass and
+    0.84 s in the other, and 0.87 s in the pass on `968277c`. They were back at 0.1 s within 11 s of the heal.
+    In the second pass, three partly trusted stations changed parent just then, and nine of their updates took 4.6
+    to 7.8 s, of the 10.3 s allowed. The slowest station was given its new sponsor in round 1,469, and offered
+    nothing from round 1,468 to 1,475. That fits a [tied](sponsors.md) leaf waiting out the open rounds, whose wait
+    grows with their length. That it was tied was not confirmed.
+
 ## Changes to the checker
 
 - Before the first large run: delivery counts from when the last station first started. It had blamed
@@ -79,11 +90,18 @@ Each of the first four passes found something new.
   - `health`, `offices`, and `export` against the final model: the docs claim these.
 - After finding 12, a station's count of refusals must include its own from rounds that it skipped. Someone
   who did not write that change found it as strict. A line that is printed twice is still not noticed.
+- Before the passes on `40d6382`, `keeps_logging` was added, since the docs now say that a cut-off station logs
+  about once a second. Its limit of 2 s was set beforehand. The evidence from `968277c`, which made no such claim,
+  fails it with 2.7 s. Both passes had 1.04 s. More updates are logged in the long cut, and so more are refused:
+  15,300 to 15,400, against 13,200.
 
 The seed, the workload and the limits were never changed. The first schedule's exact times had not been kept,
 so the second was rebuilt from its faults and their lengths. It adds a slow disk under the leader, aims
 four faults at the leader, and makes the leader's power cut silent. One start of the first was abandoned
 after a minute, because the witness could not read the stations' metrics.
+
+Which two sites had which round trip had not been written down. For `40d6382` it was worked out from when seals
+reached each site in the pass before, and it is now in the docs.
 
 A trial of the deployment, with 24 stations on three machines, failed the pace check once, at 94.6%. That
 fault fell while a wild trainer's steps were being left out, which is probably why. The check was left as it is.

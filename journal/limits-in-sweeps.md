@@ -1,6 +1,6 @@
 # Why `outages` down-weights nothing
 
-**Problem.** `outages.toml` should show both down-weighted and refused updates. It shows about 790 refusals, and not
+**Problem.** `outages.toml` should show both down-weighted and refused updates. It shows 800 to 1,150 refusals, and not
 one down-weighted update.
 
 A station that is cut off hears no seals, so all its updates have the same base. They are all as old as the

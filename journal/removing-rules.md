@@ -4,48 +4,49 @@ A checker that passes proves little until it has been seen to fail. `crates/sim/
 one rule out of a copy of the protocol (`crates/sim/rules.toml` has the patches), and stops at the first
 objection: from 200 seeds, from the directed tests, or from more seeds of both families.
 
-**All 37 removals are caught.** The whole list was run on the protocol of 8167b70, with 3,000 seeds. That left
-the two rows marked *, which were caught afterwards, on 968277c: one by more seeds, and one by a sharper test.
+**All 39 removals are caught**, on the protocol of 40d6382 (`crates/sim/remove_rules.py --seeds 7000`).
 
 | rule removed | caught by | what is seen |
 | --- | --- | --- |
 | An incarnation is random | seed 9, `exactly_once` | An id is used twice |
-| An update is synced before it is accepted | seed 11, `progress` | An accepted update is never sealed |
+| An update is synced before it is accepted | seed 22, `progress` | An accepted update is never sealed |
 | An update is synced before it is offered | seed 0, `exactly_once` | A seal names an update that nobody accepted |
 | An update that misses its round is offered again | seed 0, `progress` | It waits for ever |
-| It is not offered again while its round is open | seed 2, `progress` | 8 of 10 offers miss |
-| A restarted origin waits out its window | seed 12, `honest` | It offers a sealed update |
-| It counts from the leader's horizon, not a neighbour's | seed 47, `honest` | The same |
-| The staleness rule | seed 5, `staleness` | Full weight at age 40 |
-| An origin keeps under the cap | seed 326, `honest` | Its parcel is rejected |
+| It is not offered again while its round is open | seed 12, `progress` | 12 of 14 offers miss |
+| A restarted origin waits out its window | seed 6, `honest` | It offers a sealed update |
+| It counts from the leader's horizon, not a neighbour's | seed 61, `honest` | The same |
+| The staleness rule | seed 11, `staleness` | Full weight beyond the bound |
+| An origin keeps under the cap | seed 73, `honest` | Its parcel is rejected |
 | The leader leaves out what the ledger names | directed test, `honest` | It proposes a sealed update, and rejects its own seal |
 | A relay drops what the ledger names | directed tests | A liar spoils 8% of honest offers |
 | A relay drops an update that it holds already | directed test | A liar spoils honest offers, where it otherwise spoils none |
 | Both ledger checks | seed 59, `exactly_once` | An update is in two seals |
-| Both overlap checks | seed 11, `honest` | A manifest repeats an id, and the leader rejects its own seal |
+| Both overlap checks | seed 12, `honest` | A manifest repeats an id, and the leader rejects its own seal |
 | A dropped parcel from the parent counts in the tally | seed 9, `honest` | A sum does not match its seal |
-| A dropped parcel from a child voids the tally | seed 76, `honest` | The same |
-| A seal never overtakes a parcel | seed 84, `honest` | The same |
-| A sender can tell the sum of its first k parcels | seed 20, `honest` | The same |
-| An old edge's messages stay out of a new one * | seed 6530, `honest` | The same |
-| A station that hears no seal changes parent * | directed test | It is 30 rounds behind after 3 s |
+| A dropped parcel from a child voids the tally | directed test, `honest` | The same |
+| A seal never overtakes a parcel | seed 76, `honest` | The same |
+| A sender can tell the sum of its first k parcels | seed 21, `honest` | The same |
+| An old edge's messages stay out of a new one | seed 1202, `honest` | The same |
+| A station that hears no seal changes parent | directed test | It is 30 rounds behind after 3 s |
 | A partly trusted station names only itself | seed 5, `same_model` | A victim's update is sealed with the liar's values |
-| One that uses two parents is tied to its sponsor | directed tests | It spoils 3% of honest offers, where 1% is allowed |
+| One that uses two parents is tied to its sponsor | directed tests | It spoils 14% of honest offers, where 1% is allowed |
 | A parcel is held to its origins' caps | seed 18, `same_model` | An oversized parcel is sealed |
 | A step is slowed to the norm bound | seed 6, `norm_bound` | The weights move too far |
 | A member syncs before it votes or acknowledges | seed 17, `same_model` | A round has two seals |
 | A restarted member keeps out of Raft until it has rejoined | seed 7, `progress` | It never votes again |
-| It votes for no log below the floor | upheaval 714, `progress` | Sealing stops |
-| The floor is the highest log | seed 88, `same_model` | A round has two seals |
+| It votes for no log below the floor | seed 31, `progress` | Sealing stops |
+| The floor is the highest log | seed 29, `same_model` | A round has two seals |
 | The floor comes from a majority plus one | directed tests, `same_model` | The same |
 | The others raise their terms first | directed test, `same_model` | The same |
 | A leader commits a barrier before it admits a member | directed test, `same_model` | The same |
 | A station that loses its seat keeps its log (removed with the next, which backs it up) | directed test, `same_model` | The same |
 | No floor is taken below a seal that someone has | directed test, `same_model` | The same |
 | A member votes again only when its disk has reached the floor | directed test, `same_model` | The same |
-| A lone voter waits for its witnesses | directed tests, `same_model` | The same |
+| A rejoining member waits for its witnesses | directed tests, `same_model` | The same |
+| Any council asks them, and not just a lone voter | directed test, `same_model` | The same |
+| Two voters wait for a third that may have joined them | directed test, `same_model` | The same |
 | A leader forgets what a restarted member acknowledged | directed test, `progress` | The member never rejoins |
-| The log is kept back to the member's checkpoints | seed 3, `progress` | Sealing stops |
+| The log is kept back to the member's checkpoints | seed 6, `progress` | Sealing stops |
 
 No trusted station lies in the simulator, so the vouchers behind a catch-up have a unit test instead.
 

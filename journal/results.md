@@ -8,7 +8,31 @@ These are all the full runs that were made on the last few commits. In every one
 identical, and no update was lost or duplicated. Only `harrowgate` and `deep` wrote to a real disk; the rest kept
 their files in memory. Most shared a 32-core machine with other work, so their times are worse than an idle one's.
 
-## On the final protocol, `968277c`
+## On the present protocol, `40d6382`
+
+`harrowgate` and `deep` each had 22 cores to themselves, while other work ran on the rest. The smaller ones shared those
+cores, and `soak` had four.
+
+| scenario, seed | accuracy | baseline | pass mark, s | delivery p99, s | in faults, s | longest repair, s | audit |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| harrowgate 41 | 78.31 | 75.51 | 23 | 0.56 | 0.56 | 0.29 | held |
+| harrowgate 42 | 78.85 | 76.31 | 22 | 0.54 | 0.54 | 0.29 | held |
+| deep 41 | 78.96 | 75.26 | 27 | 0.77 | 1.18 | 0.62 | held |
+| deep 42 | 79.50 | 75.66 | 28 | 0.88 | 1.10 | 0.49 | held |
+| outages 41 | 78.05 | 76.43 | 82 | 0.30 | 0.68 | 0.66 | held |
+| outages 42 | 79.57 | 77.23 | 30 | 0.30 | 0.66 | 0.53 | held |
+| hostile 41 | 77.85 | 76.27 | 26 | 0.30 | 0.77 | 0.88 | held |
+| lag 41 | 77.85 | 73.94 | 134 | 5.61 |  |  | held |
+| starved 41 | 79.63 | 78.39 | 37 | 0.34 |  |  | held |
+| soak 41 | 78.73 | 77.22 | 102 | 0.37 | 0.37 | 0.52 | held |
+
+Bystanders kept at least 99.6% of their pace. Ten rounds a second were sealed through every pause and kill in `harrowgate`
+and `deep`, and 5.3 while a link was slow.
+
+**`outages` shows 1,150 refusals, and no down-weighted update.** With `--set protocol.round_ms=150` the same seeds show
+37 and 28 down-weighted, and about 1,100 refused. [limits-in-sweeps.md](limits-in-sweeps.md) says why the default stays.
+
+## On `968277c`
 
 `harrowgate` 5 and 6 had 16 cores to themselves, while the test suite ran on the others. Seeds 1 to 3 ran all at
 once, which put 1,920 stations on one disk. `starved` got only 55% of its pace.
@@ -26,10 +50,10 @@ once, which put 1,920 stations on one disk. `starved` got only 55% of its pace.
 | outages 4 | 79.44 | 77.24 | 60 | 0.71 | 1.03 | 0.59 | held |
 | starved 4 | 80.93 | 79.34 | 62 | 1.88 |  |  | held |
 
-## Just before it
+## Just before that
 
 `deep` ran at `8fcd808`, with 24 cores of a machine to itself. The rest ran at `4941082`, on a machine that was
-full; `starved` got 58 to 74% of its pace. Since then the protocol has had two fixes of a line or two each.
+full; `starved` got 58 to 74% of its pace.
 
 | scenario, seed | accuracy | baseline | pass mark, s | delivery p99, s | in faults, s | longest repair, s | audit |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -57,9 +81,6 @@ In `deep`, 1,000 stations started in 2.9 to 8.9 s, kept 99.8% of their pace, and
 median. Bystanders kept 99.9% of theirs. About five rounds a second were sealed while a link was slow, against the
 usual nine or ten. A leaf moved 8.6 to 9.1 kB a round. Seeds 1 and 3 had deliveries of 5 and 6 s away from any
 fault, which we did not trace; the machine's host was busier during those two.
-
-**`outages` shows about 800 refusals, and no down-weighted update.** Rounds last 100 ms, so even its short partition
-outlasts `refuse_after`. `hostile` shows thousands of each, from stations that come out of quarantine.
 
 ## Earlier
 

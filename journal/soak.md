@@ -39,3 +39,10 @@ At `4941082`, with the files in memory, on a machine that was full for much of t
 500,219 updates had their verdicts, through 530 kills. Delivery took 0.6 s at p99 and 2.0 s at worst, and the
 longest repair 0.8 s. The median station's memory stayed at 14.4 MB. The largest's was 18.8, 19.5 and 20.0 MB after
 7, 19 and 29 minutes. The state stayed near 1.6 MB, and the record grew by 6 MB an hour.
+
+## The fourth run
+
+At `40d6382`, seed 41, with the files in memory, on four cores of its own. Every check held. All 497,418 updates had
+their verdicts, through 502 kills. Delivery took 0.37 s at p99 and 1.3 s at worst, and the longest repair 0.5 s. The
+median station's memory was 14.2 MB after 90 s and 14.4 MB at the end. The largest's rose from 19.1 to 20.0 MB, and stayed
+there for the last seven minutes. The state stayed under 1.9 MB, and the record grew by 6 MB an hour.

@@ -113,7 +113,8 @@ of council in 100,000 seeds fell from 87,000 to 39,000.
 
 **At 40d6382, all of seeds 0 to 99,999 pass** (`relaywood-sim run 100000`, under 6 minutes on 28 threads), with 43.4 million
 accepted updates, 1.35 million faults and 130,000 lost disks. So do upheavals 0 to 99,999, with 2.1 million faults and
-225,000 lost disks. But we mended whatever failed among those. FRESH
+225,000 lost disks. But we mended whatever failed among those. **Of 100,000 seeds that nothing had seen
+(`--from 1000000`), two fail**, both by delay. That is the fairer figure.
 
 ## Still open
 
@@ -121,6 +122,8 @@ These failed on the way, and were left. None is a wrong model or a lost update o
 
 | seed | symptom | cause |
 | --- | --- | --- |
+| 1055726 | A station misses 13 rounds in a row, with `relaying = once` | Not traced. It then changes parent, and everything drains |
+| 1097514 | Twelve sweeps take over 60 s | Rounds are still 2.7 s long after the faults, and some station reports a slow link. Not traced further |
 | 140274, 588285 | A finished run does not close within 60 s | A liar spoils half of its own offers, and the leader waits while any of them still arrive. Closing sooner would strand the backlog of an honest station that was wrongly accused. The operator can remove it |
 | 435193 | Offers miss for nearly two seconds | After every link had been at 4 kbit/s, a relay blamed the leader for its misses, and had no other parent to take |
 | 341124, 353854 | `cut_off` objects | Rounds had grown to about 3 s, and a station cuts once a round. The checker supposes that they last at most 0.5 s |

@@ -111,6 +111,10 @@ of council in 100,000 seeds fell from 87,000 to 39,000.
 | upheavals 35849, 43480 | A leader that can commit nothing | A member found a donor for the model, and at once went back to its planned parent | Not to one that is behind its books |
 | upheavals 89420, 103099, 133759, 155107 | The same, or no leader | [State that is ahead of the log](restarts-on-the-council.md#state-that-is-ahead-of-the-log) | See there |
 
+The fix for 70462 is a special case, and has a price. The other way was to let the checker excuse a station that has long
+had no seals, which would have loosened it. So a cut-off station now logs work that will mostly be refused: its longest gap in
+the outside check fell from 2.7 to 1.0 s, and the refusals in `outages` rose from about 790 to 1,150.
+
 **At 40d6382, all of seeds 0 to 99,999 pass** (`relaywood-sim run 100000`, under 6 minutes on 28 threads), with 43.4 million
 accepted updates, 1.35 million faults and 130,000 lost disks. So do upheavals 0 to 99,999, with 2.1 million faults and
 225,000 lost disks. But we mended whatever failed among those. **Of 100,000 seeds that nothing had seen

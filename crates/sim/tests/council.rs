@@ -25,6 +25,15 @@ fn council_of(members: u32, faults: Vec<Fault>) -> World {
     world
 }
 
+/// A run in which the operator takes a member's trust away after 5 s.
+fn demoting(member: u32, stations: u32, seats: u32) -> Scenario {
+    let mut scenario = Scenario { calm_at: CALM_AT, ..Scenario::quiet(stations, 1) };
+    scenario.settings.council_size = Some(seats);
+    let changes_of_trust = vec![(5 * SECOND, StationId(member))];
+    scenario.operator = Some(Operator { changes_of_trust, refounds: false });
+    scenario
+}
+
 /// Rounds are sealed by 0 and 1 alone. Then 1 forgets them, and meets 2, which never had them.
 #[test]
 fn a_member_with_an_old_disk_does_not_help_to_undo_a_seal() {
@@ -111,11 +120,7 @@ fn a_dead_member_is_replaced_and_its_successor_counts() {
 /// Its successor is of the same region, and for a while there is one seat too many.
 #[test]
 fn a_lone_voter_that_loses_its_trust_hands_over() {
-    let mut scenario = Scenario { calm_at: CALM_AT, ..Scenario::quiet(4, 1) };
-    scenario.settings.council_size = Some(1);
-    let changes_of_trust = vec![(5 * SECOND, StationId(0))];
-    scenario.operator = Some(Operator { changes_of_trust, refounds: false });
-    let mut world = World::new(scenario);
+    let mut world = World::new(demoting(0, 4, 1));
     world.run_until(4 * SECOND).unwrap();
     assert_eq!(world.record().council(), [StationId(0)]);
     world.run_until(15 * SECOND).unwrap();
@@ -126,11 +131,7 @@ fn a_lone_voter_that_loses_its_trust_hands_over() {
 
 #[test]
 fn an_order_leaves_three_voters_while_there_is_a_successor() {
-    let mut scenario = Scenario { calm_at: CALM_AT, ..Scenario::quiet(6, 1) };
-    scenario.settings.council_size = Some(3);
-    let changes_of_trust = vec![(5 * SECOND, StationId(2))];
-    scenario.operator = Some(Operator { changes_of_trust, refounds: false });
-    let mut world = World::new(scenario);
+    let mut world = World::new(demoting(2, 6, 3));
     for at_ms in (4_000..10_000).step_by(10) {
         world.run_until(at_ms * MS).unwrap();
         let voters = world.nodes().filter(|(_, node)| node.status().voting).count();
@@ -297,9 +298,7 @@ fn two_voters_wait_for_a_third_that_may_have_joined_them() {
 #[test]
 fn one_voter_of_two_does_not_go_on_without_the_others_disk() {
     for down_ms in (5_100..6_400).step_by(100) {
-        let mut scenario = Scenario { calm_at: CALM_AT, reckless: true, ..Scenario::quiet(3, 1) };
-        let changes_of_trust = vec![(5 * SECOND, StationId(2))];
-        scenario.operator = Some(Operator { changes_of_trust, refounds: false });
+        let mut scenario = Scenario { reckless: true, ..demoting(2, 3, 3) };
         scenario.faults = vec![
             fault(4_990, down_ms + 600, &[0], Harm::SlowDisk),
             fault(down_ms + 590, down_ms + 610, &[0], Harm::Pause),

@@ -96,6 +96,13 @@ impl Command {
                 let what =
                     if exported.is_final { "the final model" } else { "the latest checkpoint" };
                 println!("Wrote {what}, of round {}, to {}", exported.round, to.display());
+                if !exported.is_final && exported.whole_until < exported.round {
+                    println!(
+                        "Its fragments were saved at different times. It has every step up to \
+                         round {}, and only some of the later ones.",
+                        exported.whole_until
+                    );
+                }
             }
         }
         Ok(ExitCode::SUCCESS)

@@ -99,29 +99,27 @@ impl Checkpoints {
             return;
         }
         self.next_at = now + SECOND;
-        for (&file, (saved, due)) in &mut self.files {
-            if now < *due || self.in_flight.values().any(|(writing, _)| *writing == file) {
-                continue;
-            }
-            if self.in_flight.len() >= MAX_IN_FLIGHT {
-                break;
-            }
-            let (round, records) = match (file, chain.head()) {
-                (File::Fragment(id), _) => {
-                    let changed = |fragment: &&Fragment| Some(fragment.round) != *saved;
-                    let Some(fragment) = replica.get(id).filter(changed) else { continue };
-                    *due = now + INTERVAL;
-                    let header = Bytes::from(encode(&fragment.round));
-                    (fragment.round, [vec![header], fragment.tensors()].concat())
-                }
-                (_, Some(seal)) if Some(seal.round) != *saved => {
-                    *due = now + INTERVAL;
-                    (seal.round, vec![encode(&(seal, chain.books())).into()])
-                }
-                _ => continue,
-            };
+        while self.in_flight.len() < MAX_IN_FLIGHT
+            && let Some(file) = self.stalest_due(now, chain, replica)
+            && let Some((round, records)) = contents(file, chain, replica)
+        {
+            self.files.entry(file).and_modify(|(_, due)| *due = now + INTERVAL);
             self.in_flight.insert(effects.replace(file, records), (file, round));
         }
+    }
+
+    /// The file to write next. The one that is furthest behind goes first, so a disk that cannot keep
+    /// up with the rounds still comes to every file in turn.
+    fn stalest_due(&self, now: Micros, chain: &Chain, replica: &Replica) -> Option<File> {
+        let is_writing = |file| self.in_flight.values().any(|(writing, _)| *writing == file);
+        let wanted = self.files.iter().filter(|(file, (saved, due))| {
+            *due <= now
+                && round_held(**file, chain, replica).is_some_and(|round| Some(round) != *saved)
+                && !is_writing(**file)
+        });
+        let stalest =
+            wanted.min_by_key(|(file, (saved, _))| covered(chain.layout(), **file, *saved));
+        stalest.map(|(file, _)| *file)
     }
 
     pub fn handle_synced(&mut self, now: Micros, ticket: Ticket) {
@@ -135,6 +133,24 @@ impl Checkpoints {
     pub fn durable_round(&self, layout: &Layout) -> Option<Round> {
         self.files.iter().map(|(file, (saved, _))| covered(layout, *file, *saved)).min().flatten()
     }
+}
+
+/// The round that a file would be as of, if it were written now.
+fn round_held(file: File, chain: &Chain, replica: &Replica) -> Option<Round> {
+    match file {
+        File::Fragment(id) => replica.get(id).map(|fragment| fragment.round),
+        _ => chain.head().map(|seal| seal.round),
+    }
+}
+
+/// That round, and the file's records.
+fn contents(file: File, chain: &Chain, replica: &Replica) -> Option<(Round, Vec<Bytes>)> {
+    let round = round_held(file, chain, replica)?;
+    let records = match file {
+        File::Fragment(id) => [vec![encode(&round).into()], replica.get(id)?.tensors()].concat(),
+        _ => vec![encode(&(chain.head()?, chain.books())).into()],
+    };
+    Some((round, records))
 }
 
 /// The last round at which a file saved at some round is still current.

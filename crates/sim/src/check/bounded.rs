@@ -25,7 +25,8 @@ impl Bounded {
         Bounded {
             message_bytes: Message::max_len(layout, stations),
             update_bytes: 64 + vector_bytes,
-            books_bytes: 2048 + 512 * stations,
+            // The fixed part has room for three fragments' marks.
+            books_bytes: 2048 + 512 * stations + 96 * layout.fragments.saturating_sub(3) as usize,
             seal_bytes: 400 + vector_bytes + 2 * stations,
         }
     }

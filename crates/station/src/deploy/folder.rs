@@ -33,6 +33,9 @@ pub struct Local {
 pub struct Exported {
     /// The newest round in it.
     pub round: Round,
+    /// The round up to which it has every step. Fragments are saved one at a time, so on a slow disk
+    /// this is well before `round`.
+    pub whole_until: Round,
     /// Whether it is the run's final model. If not, it is the station's latest checkpoint.
     pub is_final: bool,
 }
@@ -184,7 +187,8 @@ impl Folder {
         let read = |file| disk::peek(&state, genesis.digest(), self.id, file);
         let chain = saved_chain(genesis, &read(File::Books)?);
         let layout = chain.layout();
-        let mut exported = Exported { round: Round(0), is_final: chain.books().mandate.closed };
+        let is_final = chain.books().mandate.closed;
+        let mut exported = Exported { round: Round(0), whole_until: Round(u64::MAX), is_final };
         let mut weights = vec![0.0; layout.parameters];
         for (id, mark) in layout.fragment_ids().zip(&chain.books().marks) {
             let saved = saved_params(layout, id, &read(File::Fragment(id))?);
@@ -192,6 +196,8 @@ impl Folder {
             let (round, params) = saved.ok_or_else(|| Error::bad_file(&state, problem))?;
             layout.scatter(id, params.weights(), &mut weights);
             exported.round = exported.round.max(round);
+            let current_until = Round(layout.next_round(id, round).0 - 1);
+            exported.whole_until = exported.whole_until.min(current_until);
             exported.is_final &= relaywood_proto::Digest::of_params(&params) == mark.state;
         }
         self.write_model(&weights, to).map(|()| exported)

@@ -59,6 +59,14 @@ groups:
           summary: "{{ $labels.instance }} has not taken part for half an hour."
           description: If it answers at all, its /health says why.
 
+      - alert: RelaywoodStationHalted
+        expr: relaywood_halted == 1
+        labels:
+          severity: page
+        annotations:
+          summary: "{{ $labels.instance }} has halted on bad state: {{ $labels.cause }}."
+          description: It will not recover by itself. Its /health names the remedy.
+
       - alert: RelaywoodDiskFailing
         expr: relaywood_disk_failing == 1
         for: 2m

@@ -37,6 +37,8 @@ tests:
         values: 128x180
       - series: relaywood_healthy{instance="a"}
         values: 1x120 0x60
+      - series: relaywood_halted{instance="a"}
+        values: 0x120 1x60
       - series: relaywood_disk_failing{instance="a"}
         values: 0x120 1x60
       - series: relaywood_updates_settled_total{instance="a",verdict="refused"}
@@ -49,4 +51,4 @@ tests:
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 170m
         exp_samples:
-          - { labels: "{}", value: 8 }
+          - { labels: "{}", value: 9 }

@@ -117,7 +117,8 @@ impl Cluster {
             keys: Box::new(PlainKeys(me)),
             weights: Some(&[1.0; PARAMETERS]),
         };
-        Node::new(config, &mut |file| disk.get(&file).cloned().unwrap_or_default(), self.now).ok()
+        let node = Node::new(config, &mut |file| disk.get(&file).cloned().unwrap_or_default(), self.now);
+        node.halted().is_none().then_some(node)
     }
 
     /// Kills a station, and starts it again on its own disk or an empty one.

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use relaywood_station::deploy::{Card, Folder, Local};
-use relaywood_station::{Station, Status};
+use relaywood_station::{Error, Station, Status};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 use crate::builtin::{Builtin, Training};
@@ -129,6 +129,11 @@ impl Run {
         let (mut trainer, mut progress) = (station.trainer(), Progress::new());
         while !is_interrupted() {
             let status = station.status()?;
+            // A halted station has logged why. It stays up, so that its monitor can say so too.
+            if status.node.halted.is_some() {
+                std::thread::sleep(LOOK_EVERY);
+                continue;
+            }
             progress.show(&status);
             if station.inspect(|node| node.chain().roster().get(station.id()).is_none())? {
                 bail!("the operator has removed this station from the roster");
@@ -138,11 +143,16 @@ impl Run {
             }
             let until = Instant::now() + LOOK_EVERY;
             if let Some(builtin) = builtin.as_mut().filter(|_| !status.node.over) {
-                builtin.train(&mut trainer, until)?;
+                let trained = builtin.train(&mut trainer, until);
+                if station.check_working().is_ok() {
+                    trained?;
+                }
             }
             std::thread::sleep(until.saturating_duration_since(Instant::now()));
         }
+        let halted = station.status()?.node.halted;
         station.stop()?;
+        halted.map_or(Ok(()), |cause| Err(Error::Halted(cause)))?;
         println!("Stopped. The same command resumes.");
         Ok(())
     }

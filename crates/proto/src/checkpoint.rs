@@ -12,8 +12,8 @@ use relaywood_optim::Params;
 use crate::effects::Effects;
 use crate::replica::{Fragment, Replica};
 use crate::{
-    Books, Chain, Excerpt, File, FragmentId, Genesis, Layout, Micros, Round, SECOND, Seal, Ticket,
-    encode,
+    Books, Chain, Excerpt, File, FragmentId, Genesis, Halt, Layout, Micros, Round, SECOND, Seal,
+    Ticket, encode,
 };
 
 const INTERVAL: Micros = 10 * SECOND;
@@ -27,13 +27,12 @@ pub(crate) struct Checkpoints {
     next_at: Micros,
 }
 
-/// The chain in the records of [`File::Books`], or failing that as it was founded.
-pub fn saved_chain(genesis: &Genesis, records: &[Bytes]) -> Chain {
-    let saved = records.first().and_then(|record| {
-        let (seal, books): (Arc<Seal>, Books) = postcard::from_bytes(record).ok()?;
-        Chain::resume(genesis.settings.layout.clone(), seal, books).ok()
-    });
-    saved.unwrap_or_else(|| Chain::found(genesis))
+/// The chain in the records of [`File::Books`], or as it was founded if there are none.
+pub fn saved_chain(genesis: &Genesis, records: &[Bytes]) -> Result<Chain, Halt> {
+    let Some(record) = records.first() else { return Ok(Chain::found(genesis)) };
+    let saved = postcard::from_bytes::<(Arc<Seal>, Books)>(record).ok();
+    let resume = |(seal, books)| Chain::resume(genesis.settings.layout.clone(), seal, books).ok();
+    saved.and_then(resume).ok_or(Halt::Undecodable(File::Books))
 }
 
 /// The state in the records of a [`File::Fragment`], and the round that it is as of.
@@ -41,8 +40,8 @@ pub fn saved_params(
     layout: &Layout,
     id: FragmentId,
     records: &[Bytes],
-) -> Option<(Round, Arc<Params>)> {
-    load_fragment(layout, id, records).map(|fragment| (fragment.round, fragment.params))
+) -> Result<Option<(Round, Arc<Params>)>, Halt> {
+    Ok(load_fragment(layout, id, records)?.map(|fragment| (fragment.round, fragment.params)))
 }
 
 impl Excerpt {
@@ -56,9 +55,11 @@ pub(crate) fn load_fragment(
     layout: &Layout,
     id: FragmentId,
     records: &[Bytes],
-) -> Option<Fragment> {
-    let (round, tensors) = records.split_first()?;
-    Fragment::from_tensors(postcard::from_bytes(round).ok()?, tensors, layout.len(id))
+) -> Result<Option<Fragment>, Halt> {
+    let Some((round, tensors)) = records.split_first() else { return Ok(None) };
+    let round = postcard::from_bytes(round).ok();
+    let fragment = round.and_then(|round| Fragment::from_tensors(round, tensors, layout.len(id)));
+    fragment.map(Some).ok_or(Halt::Undecodable(File::Fragment(id)))
 }
 
 impl Checkpoints {

@@ -5,20 +5,56 @@ use std::collections::{BTreeMap, VecDeque};
 use bytes::Bytes;
 
 use crate::{
-    Event, File, Lane, Link, Message, Micros, Output, Rejection, StationId, Ticket, Write,
+    Event, File, Halt, Lane, Link, Message, Micros, Output, Rejection, StationId, Ticket, Write,
 };
 
 #[derive(Default)]
 pub(crate) struct Effects {
-    pub outputs: VecDeque<Output>,
+    outputs: VecDeque<Output>,
     /// The earliest time at which some part has something to do.
     pub wake_at: Micros,
     /// The open connections, each with the number of bulk messages that have not left yet.
     pub backlogs: BTreeMap<Link, u32>,
     tickets: u64,
+    halted: Option<Halt>,
 }
 
 impl Effects {
+    /// Queues an output, unless the station has halted.
+    pub fn push(&mut self, output: Output) {
+        if self.halted.is_none() {
+            self.outputs.push_back(output);
+        }
+    }
+
+    pub fn extend(&mut self, outputs: impl IntoIterator<Item = Output>) {
+        outputs.into_iter().for_each(|output| self.push(output));
+    }
+
+    pub fn pop(&mut self) -> Option<Output> {
+        self.outputs.pop_front()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.outputs.is_empty()
+    }
+
+    /// Stops the station, as a crash would: whatever it had yet to write or send is dropped, and so is
+    /// whatever its parts ask for later. Only the first cause counts.
+    pub fn halt(&mut self, cause: Halt) {
+        if self.halted.is_none() {
+            self.outputs.retain(|output| matches!(output, Output::Event(_) | Output::HangUp(_)));
+            let links = std::mem::take(&mut self.backlogs).into_keys();
+            self.outputs.extend(links.map(Output::HangUp));
+            self.event(Event::Halted(cause));
+            self.halted = Some(cause);
+        }
+    }
+
+    pub fn halted(&self) -> Option<Halt> {
+        self.halted
+    }
+
     pub fn is_open(&self, link: Link) -> bool {
         self.backlogs.contains_key(&link)
     }
@@ -32,10 +68,11 @@ impl Effects {
     pub fn send(&mut self, link: Link, message: Message) {
         if let Some(backlog) = self.backlogs.get_mut(&link) {
             *backlog += u32::from(message.lane() == Lane::Bulk);
-            self.outputs.push_back(Output::Send(link, message));
+            self.push(Output::Send(link, message));
         }
     }
 
+    /// Even a halted station hangs up on callers.
     pub fn hang_up(&mut self, link: Link) {
         self.backlogs.remove(&link);
         self.outputs.push_back(Output::HangUp(link));
@@ -51,12 +88,12 @@ impl Effects {
 
     fn write(&mut self, write: Write) -> Ticket {
         self.tickets += 1;
-        self.outputs.push_back(Output::Write(Ticket(self.tickets), write));
+        self.push(Output::Write(Ticket(self.tickets), write));
         Ticket(self.tickets)
     }
 
     pub fn event(&mut self, event: Event) {
-        self.outputs.push_back(Output::Event(event));
+        self.push(Output::Event(event));
     }
 
     pub fn reject(&mut self, peer: StationId, reason: Rejection) {

@@ -1,12 +1,14 @@
 //! What a [`Node`](crate::Node) asks of the world, and what it tells it.
 
+use std::fmt;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use relaywood_optim::Scale;
+use serde::{Deserialize, Serialize};
 
 use crate::{
-    Digest, Entry, FragmentId, Message, PublicKey, Round, Seal, Signature, StationId, Update,
+    Digest, Entry, FragmentId, Halt, Message, PublicKey, Round, Seal, Signature, StationId, Update,
     UpdateId, Verdict,
 };
 
@@ -37,7 +39,7 @@ pub trait Keys: Send {
 }
 
 /// A file on the station's disk. To the disk it is only a list of records.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum File {
     /// The station's own updates. This is the only copy of those that are not sealed yet.
     Outbox,
@@ -47,6 +49,18 @@ pub enum File {
     Books,
     /// A recent state of a fragment. Any neighbour can replace it.
     Fragment(FragmentId),
+}
+
+/// The file's name in the state folder.
+impl fmt::Display for File {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            File::Outbox => write!(f, "outbox"),
+            File::Council => write!(f, "council"),
+            File::Books => write!(f, "books"),
+            File::Fragment(fragment) => write!(f, "fragment-{:04}", fragment.0),
+        }
+    }
 }
 
 /// Names a write, so that the disk can say when it is durable.
@@ -161,6 +175,8 @@ pub enum Event {
     },
     /// This station began or ceased to lead the council.
     Leading(bool),
+    /// This station has found bad state, and does nothing more. This is its last output.
+    Halted(Halt),
     /// A message broke the protocol, and had no effect.
     Rejected {
         /// Its sender.

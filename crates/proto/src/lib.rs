@@ -16,6 +16,7 @@
 //! | `schedule`, `loop_gauge`, `link_gauge`, `strain` | when rounds close, and the delays that decide it |
 //! | `vector`, `coder`, `manifest` | sums and lists of ids, and how they are packed |
 //! | `guard`, `bound` | budgets, sponsors, offences and quarantine; the norm bound |
+//! | `halt` | the bad state that stops a station |
 //! | `census` | how every station is doing, for operators |
 
 mod bound;
@@ -28,6 +29,7 @@ mod council;
 mod effects;
 mod genesis;
 mod guard;
+mod halt;
 mod ids;
 mod io;
 mod layout;
@@ -63,6 +65,7 @@ pub use checkpoint::{saved_chain, saved_params};
 pub use council::CouncilMessage;
 pub use genesis::{Genesis, Lockstep, Relaying, Settings, first_params};
 pub use guard::Sponsors;
+pub use halt::{Halt, STATE_VERSION};
 pub use ids::{
     Digest, FragmentId, Incarnation, MS, Micros, PublicKey, Round, SECOND, Signature, StationId,
     UpdateId,
@@ -72,7 +75,7 @@ pub use layout::Layout;
 pub use ledger::{Account, Ledger, Span};
 pub use manifest::PackedManifest;
 pub use message::{EdgeId, Lane, Message, Parcel, Ping, Pulse, Remainder, Report};
-pub use node::{Node, NodeConfig, Sighting, StartError, Status, founding_writes};
+pub use node::{Node, NodeConfig, Sighting, Status, founding_writes};
 pub use order::{Change, Excerpt, Mandate, Order, OrderError, Warrant};
 pub use plan::{Choice, Plan};
 pub use roster::{Roster, Station, Trust};

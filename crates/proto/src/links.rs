@@ -136,7 +136,7 @@ impl Links {
             match peer.state {
                 State::Closed { retry_at } if wanted && effects.is_due(now, retry_at) => {
                     peer.state = State::Dialling { since: now };
-                    effects.outputs.push_back(Output::Dial(id));
+                    effects.push(Output::Dial(id));
                 }
                 State::Open if peer.ping_is_due(now) && (wanted || peer.pinged_at.is_none()) => {
                     peer.pinged_at = Some(now);

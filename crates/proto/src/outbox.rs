@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 use crate::effects::Effects;
 use crate::relay::Sum;
 use crate::{
-    Chain, Cut, Entry, Event, File, FragmentId, Incarnation, Round, StationId, Ticket, Update,
-    UpdateId, Vector, Verdict, encode,
+    Chain, Cut, Entry, Event, File, FragmentId, Halt, Incarnation, Round, StationId, Ticket,
+    Update, UpdateId, Vector, Verdict, encode,
 };
 
 /// With this many updates waiting, or this many bytes of them, the station stops accepting.
@@ -78,7 +78,7 @@ impl Outbox {
         incarnation: Incarnation,
         records: &[Bytes],
         effects: &mut Effects,
-    ) -> Result<(Outbox, bool), postcard::Error> {
+    ) -> (Outbox, bool) {
         let next_id = UpdateId { origin, incarnation, sequence: 0 };
         let mut outbox = Outbox {
             next_id,
@@ -88,17 +88,21 @@ impl Outbox {
             settled_bytes: 0,
         };
         for record in records {
-            if let Record::Update(update) = postcard::from_bytes(record)? {
-                effects.event(Event::Recovered(update.clone()));
-                outbox.waiting_bytes += size(&update);
-                outbox.waiting.push_back((update, State::Ready));
+            match postcard::from_bytes(record) {
+                Ok(Record::Update(update)) => {
+                    effects.event(Event::Recovered(update.clone()));
+                    outbox.waiting_bytes += size(&update);
+                    outbox.waiting.push_back((update, State::Ready));
+                }
+                Ok(_) => {}
+                Err(_) => effects.halt(Halt::Undecodable(File::Outbox)),
             }
         }
         let first_start = records == unused_log();
         if first_start {
             effects.append(File::Outbox, vec![encode(&Record::Started).into()]);
         }
-        Ok((outbox, first_start))
+        (outbox, first_start)
     }
 
     pub fn incarnation(&self) -> Incarnation {

@@ -64,7 +64,7 @@ fn start_node() -> Node {
     };
     let (keys, weights) = (Box::new(TrustingKeys), Some(&[1.0; LEN][..]));
     let config = NodeConfig { genesis, me: SPONSOR, seed: 1, keys, weights };
-    Node::new(config, &mut read, 0).unwrap()
+    Node::new(config, &mut read, 0)
 }
 
 impl Bench {

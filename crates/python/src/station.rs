@@ -108,6 +108,7 @@ impl Station {
         let look = |node: &Node| (node.chain().roster().size(), self.progress(node));
         let both = py.detach(|| Ok((self.station.status()?, self.station.inspect(look)?)));
         let (status, (stations, progress)) = both.map_err(raise)?;
+        let halted = status.node.halted.map(|cause| station::Error::Halted(cause).to_string());
         let fields = serde_json::json!({
             "round": status.node.model_round.0,
             "stations": stations,
@@ -121,7 +122,7 @@ impl Station {
             "sent_bytes": status.sent_bytes,
             "received_bytes": status.received_bytes,
             "page": self.station.monitor_url(),
-            "trouble": status.trouble.or(status.join_failure),
+            "trouble": halted.or(status.trouble).or(status.join_failure),
         });
         Ok(fields.to_string())
     }
@@ -178,6 +179,7 @@ impl Station {
     }
 
     fn write_final(&self, weights: &mut Flat<Sink>) -> station::Result<bool> {
+        self.station.check_working()?;
         self.trainer.lock().check_len(weights.len())?;
         let parts = self.station.inspect(|node| {
             let parts = node.all_params().filter(|_| node.chain().books().mandate.closed)?;

@@ -78,8 +78,7 @@ impl World {
             keys: Box::new(FakeKeys(me)),
             weights: weights.as_deref(),
         };
-        let node = Node::new(config, &mut |file| host.disk.read(file), clock.read(now))
-            .map_err(|error| Violation::new("start", format!("station {me}: {error}")))?;
+        let node = Node::new(config, &mut |file| host.disk.read(file), clock.read(now));
         host.starts += 1;
         host.process = Some(Box::new(Process {
             node,

@@ -264,6 +264,7 @@ fn publish(shared: &Shared, event: &Event) {
             Receipt::Accepted(update.id)
         }
         Event::Settled { id, outcome } => Receipt::Settled { id, outcome },
+        Event::Halted(cause) => return shared.halted.set(cause).unwrap_or(()),
         Event::Rejected { .. } => return activity.rejected += 1,
         Event::Applied { .. } => {
             return (activity.turned_away, activity.unreachable) = (None, None);

@@ -3,7 +3,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use relaywood_proto::{OrderError, StartError};
+use relaywood_proto::{Halt, OrderError};
 
 /// The result of a station's operations.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -48,9 +48,9 @@ pub enum Error {
         "this station's key is not on the roster of run '{0}': have its operator add the card, and send a new invitation"
     )]
     NotOnRoster(String),
-    /// The protocol cannot start from what it was given.
-    #[error(transparent)]
-    Start(#[from] StartError),
+    /// The station has found bad state.
+    #[error("the station has halted: {0}")]
+    Halted(#[from] Halt),
     /// The station's model or settings are not the run's.
     #[error("this station differs from the run:{}", lines(.0))]
     Differs(Vec<String>),

@@ -1,12 +1,12 @@
 //! The state that the station's thread shares with the trainer, the monitor and the `Station` handle.
 
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, OnceLock, mpsc};
 use std::time::Instant;
 
 use parking_lot::Mutex;
 use relaywood_optim::Sample;
-use relaywood_proto::{Micros, Node};
+use relaywood_proto::{Halt, Micros, Node};
 use tokio::sync::Notify;
 
 use crate::net::Traffic;
@@ -26,6 +26,8 @@ pub struct Shared {
     pub stop: Notify,
     /// Tells the driver that another thread has given the node an input.
     pub wake: Notify,
+    /// Why the node has halted. The trainer reads it here, so as not to wait for the node.
+    pub halted: OnceLock<Halt>,
     stopped: AtomicBool,
 }
 
@@ -52,6 +54,7 @@ impl Shared {
         let layout = node.chain().layout();
         Shared {
             work: layout.fragment_ids().map(|id| Mutex::new(Work::new(layout, id))).collect(),
+            halted: node.halted().map_or_else(OnceLock::new, OnceLock::from),
             node: Mutex::new(node),
             activity: Mutex::default(),
             traffic: Arc::default(),
@@ -69,6 +72,12 @@ impl Shared {
 
     pub fn check_running(&self) -> Result<()> {
         if self.stopped.load(Ordering::Acquire) { Err(Error::Stopped) } else { Ok(()) }
+    }
+
+    /// A halted station still runs, to say why, but it does no work.
+    pub fn check_working(&self) -> Result<()> {
+        self.check_running()?;
+        self.halted.get().map_or(Ok(()), |cause| Err(Error::Halted(*cause)))
     }
 
     pub fn status(&self) -> Result<Status> {

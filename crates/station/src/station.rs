@@ -93,6 +93,11 @@ impl Station {
         Trainer::new(self.shared.clone(), layout)
     }
 
+    /// Fails if the station has stopped, or has halted on bad state.
+    pub fn check_working(&self) -> Result<()> {
+        self.shared.check_working()
+    }
+
     /// Looks at the node. The station stands still meanwhile, so be quick.
     pub fn inspect<T>(&self, look: impl FnOnce(&Node) -> T) -> Result<T> {
         self.shared.check_running()?;
@@ -178,9 +183,10 @@ fn restore_node(config: &mut Config, me: StationId, state: &mut StateFolder) -> 
             config.excerpt.as_ref().filter(|_| file == File::Books && records.is_empty());
         stand_in.map_or(records, Excerpt::records)
     };
-    let node = Node::new(node_config, &mut read, 0);
+    let mut node = Node::new(node_config, &mut read, 0);
     failure.map_or(Ok(()), Err)?;
-    Ok(node?)
+    state.halt.inspect(|cause| node.halt(*cause));
+    Ok(node)
 }
 
 /// The body of the station's thread.

@@ -94,7 +94,7 @@ impl Trainer {
     /// [`read`](Self::read), for weights that are not one slice. `write` is given a place in the flat
     /// list and the values from there on. Of a large model, it gets only the newly sealed fragments.
     pub fn read_into(&mut self, mut write: impl FnMut(usize, &[f32])) -> Result<Option<Reading>> {
-        self.shared.check_running()?;
+        self.shared.check_working()?;
         for (fragment, view) in self.views() {
             let before = self.seen[fragment.index()].replace((view.base, view.sealed_sweeps));
             if self.is_large() && before.is_some_and(|(_, sweeps)| sweeps == view.sealed_sweeps) {
@@ -145,7 +145,7 @@ impl Trainer {
         copy: impl Fn(Range<usize>, &mut Vec<f32>) + Sync,
         loss: f32,
     ) -> Result<()> {
-        self.shared.check_running()?;
+        self.shared.check_working()?;
         let threads = if self.is_large() { SUBMIT_THREADS } else { 1 };
         let revision = revision(self.loss_change(&copy), loss);
         let (layout, works) = (&self.layout, &self.shared.work);

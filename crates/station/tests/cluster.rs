@@ -173,6 +173,61 @@ fn a_folder_or_a_port_in_use_is_named() {
     assert!(error.contains("whatever uses that port"), "{error}");
 }
 
+/// Gives the payload of one of a state file's frames to `change`, and mends the frame's checksums.
+fn rewrite_frame(path: &std::path::Path, frame: usize, change: impl FnOnce(&mut [u8])) {
+    let mut bytes = std::fs::read(path).unwrap();
+    let len = |at: usize| u32::from_le_bytes(bytes[at..at + 4].try_into().unwrap()) << 1 >> 1;
+    let at = (0..frame).fold(0, |at, _| at + 12 + len(at) as usize);
+    let payload = at + 12..at + 12 + len(at) as usize;
+    change(&mut bytes[payload.clone()]);
+    let checksum = crc32fast::hash(&bytes[payload]);
+    bytes[at + 4..at + 8].copy_from_slice(&checksum.to_le_bytes());
+    let checksum = crc32fast::hash(&[&(at as u64).to_le_bytes(), &bytes[at..at + 8]].concat());
+    bytes[at + 8..at + 12].copy_from_slice(&checksum.to_le_bytes());
+    std::fs::write(path, bytes).unwrap();
+}
+
+#[test]
+fn a_file_of_another_version_or_of_nonsense_halts_the_station_and_is_left_alone() {
+    let run = Run::found(1);
+    train(&[run.start(0)], 3);
+    let state = run.config(0).state;
+    let names = ["outbox", "council", "books", "fragment-0000"];
+    let files = || names.map(|name| std::fs::read(state.join(name)).unwrap());
+    for (name, sound) in names.into_iter().zip(files()) {
+        for cause in ["other_version", "undecodable"] {
+            match cause {
+                "other_version" => rewrite_frame(&state.join(name), 0, |label| label[7] += 1),
+                _ => rewrite_frame(&state.join(name), 1, |record| record.fill(0xff)),
+            }
+            let (before, mut config) = (files(), run.config(0));
+            config.monitor = Monitoring::At("127.0.0.1:0".to_owned());
+            let station = Station::start(config).unwrap();
+            let address = station.monitor_url().unwrap().replace("http://", "");
+
+            let error = station.trainer().read(&mut [0.0; PARAMETERS]).unwrap_err().to_string();
+            assert!(error.contains(name) && error.contains("the build that wrote it"), "{error}");
+            assert!(ask(&address, "GET /health").contains(&error));
+            let metric = format!("relaywood_halted{{cause=\"{cause}\"}} 1");
+            assert!(ask(&address, "GET /metrics").contains(&metric));
+            station.stop().unwrap();
+            // The zeros that were written ahead of a log's end may have been cut off.
+            let is_kept = |(old, new): (&Vec<u8>, Vec<u8>)| {
+                old.strip_prefix(&*new).is_some_and(|rest| rest.iter().all(|byte| *byte == 0))
+            };
+            assert!(before.iter().zip(files()).all(is_kept), "{cause} in {name}");
+            std::fs::write(state.join(name), &sound).unwrap();
+        }
+    }
+    train(&[run.start(0)], 3);
+}
+
+fn ask(address: &str, request: &str) -> String {
+    let (mut stream, mut answer) = (TcpStream::connect(address).unwrap(), String::new());
+    write!(stream, "{request} HTTP/1.0\r\n\r\n").unwrap();
+    stream.read_to_string(&mut answer).map(|_| answer).unwrap()
+}
+
 #[test]
 fn the_health_check_says_why_a_station_is_alone_and_its_port_is_freed() {
     let run = Run::found(3);
@@ -180,11 +235,7 @@ fn the_health_check_says_why_a_station_is_alone_and_its_port_is_freed() {
     config.monitor = Monitoring::At("127.0.0.1:0".to_owned());
     let first = Station::start(config).unwrap();
     let address = first.monitor_url().unwrap().replace("http://", "");
-    let ask = |request: &str| {
-        let (mut stream, mut answer) = (TcpStream::connect(&address).unwrap(), String::new());
-        write!(stream, "{request} HTTP/1.0\r\n\r\n").unwrap();
-        stream.read_to_string(&mut answer).map(|_| answer).unwrap()
-    };
+    let ask = |request: &str| ask(&address, request);
     let alone = ask("GET /health");
     assert!(alone.contains(" 503 ") && alone.contains("no path to a leader"), "{alone}");
     assert!(ask("POST /overview.json").contains(" 405 "));

@@ -38,7 +38,7 @@ pub use self::wire::CouncilMessage;
 use self::wire::{Body, Entry, Purpose, RaftMessage, raft_id, station_of};
 use self::writes::Writes;
 use crate::effects::Effects;
-use crate::{Chain, File, Link, Message, Micros, Round, StationId};
+use crate::{Chain, File, Halt, Link, Message, Micros, Round, StationId};
 
 /// A member with this many entries that it cannot drop takes no more.
 const MAX_ENTRIES: usize = 1 << 14;
@@ -94,7 +94,7 @@ fn send(to: StationId, body: Body, effects: &mut Effects) {
 }
 
 impl Council {
-    /// Takes a seat, with whatever log the disk has. A log that makes no sense counts as none.
+    /// Takes a seat, with whatever log the disk has. A log that makes no sense halts the station.
     pub fn new(
         now: Micros,
         me: StationId,
@@ -103,7 +103,7 @@ impl Council {
         effects: &mut Effects,
     ) -> Council {
         let log = Log::load(records).unwrap_or_else(|| {
-            effects.replace(File::Council, Vec::new());
+            effects.halt(Halt::Undecodable(File::Council));
             Log::default()
         });
         let (delivered, round) = (log.base.position.index, log.base.round);

@@ -9,6 +9,9 @@ impl Node {
     /// A connection is ready, and its far end has proved who it is.
     pub fn handle_connected(&mut self, now: Micros, link: Link) {
         self.stir(now);
+        if self.halted().is_some() {
+            return self.effects.hang_up(link);
+        }
         self.effects.backlogs.insert(link, 0);
         self.announce_epoch(link);
         match link {

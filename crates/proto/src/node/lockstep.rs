@@ -82,7 +82,7 @@ impl Node {
                     return;
                 }
                 let terms = self.chain.terms(round).filter(|_| self.outbox.has_room());
-                self.effects.outputs.extend(terms.map(|terms| {
+                self.effects.extend(terms.map(|terms| {
                     let cap = terms.cap_steps(self.chain.roster().size()) as f32 / 2.0;
                     let scale = terms.scale;
                     Output::Cut(Cut { fragment, mass: 1.0, scale, cap: cap * scale.grid })

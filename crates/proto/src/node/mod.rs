@@ -42,7 +42,7 @@ use crate::sealer::FIRST_PERIOD;
 use crate::strain::Strain;
 use crate::uplink::Uplink;
 use crate::{
-    Chain, Event, File, FragmentId, Genesis, Incarnation, Keys, Micros, Output, Plan, Round,
+    Chain, Event, File, FragmentId, Genesis, Halt, Incarnation, Keys, Micros, Output, Plan, Round,
     Schedule, StationId, Ticket, Write,
 };
 
@@ -58,14 +58,6 @@ pub struct NodeConfig<'a> {
     pub keys: Box<dyn Keys>,
     /// The model's first weights. If they are absent or not the run's, the parent supplies the model.
     pub weights: Option<&'a [f32]>,
-}
-
-/// Why a node cannot start.
-#[derive(Debug, thiserror::Error)]
-pub enum StartError {
-    /// Starting anyway would silently drop accepted updates.
-    #[error("the update log is intact but unreadable ({0}); was it written by another version?")]
-    Outbox(postcard::Error),
 }
 
 /// What goes on a station's disk once, before its very first start. A disk without it is taken to have
@@ -138,19 +130,21 @@ pub struct Node {
 
 impl Node {
     /// Starts a station. `read` gives the intact records of a file, or none if there is no such file.
-    pub fn new(
-        config: NodeConfig,
-        read: &mut dyn FnMut(File) -> Vec<Bytes>,
-        now: Micros,
-    ) -> Result<Node, StartError> {
+    /// If any make no sense, the station starts [halted](Self::halted).
+    pub fn new(config: NodeConfig, read: &mut dyn FnMut(File) -> Vec<Bytes>, now: Micros) -> Node {
         let NodeConfig { genesis, me, seed, keys, weights } = config;
         let (settings, layout) = (&genesis.settings, genesis.settings.layout.clone());
         let mut rng = StdRng::seed_from_u64(seed);
         let mut effects = Effects::default();
 
         let chain = checkpoint::saved_chain(&genesis, &read(File::Books));
+        let chain = chain.inspect_err(|cause| effects.halt(*cause));
+        let chain = chain.unwrap_or_else(|_| Chain::found(&genesis));
         effects.event(Event::Restored { round: chain.round(), from: None });
-        let load = |id| checkpoint::load_fragment(&layout, id, &read(File::Fragment(id)));
+        let load = |id| {
+            let fragment = checkpoint::load_fragment(&layout, id, &read(File::Fragment(id)));
+            fragment.inspect_err(|cause| effects.halt(*cause)).unwrap_or_default()
+        };
         let mut fragments: Vec<_> = layout.fragment_ids().map(load).collect();
         let saved: Vec<_> =
             fragments.iter().map(|fragment| Some(fragment.as_ref()?.round)).collect();
@@ -160,15 +154,14 @@ impl Node {
 
         let incarnation = Incarnation(rng.random());
         let (mut outbox, first_start) =
-            Outbox::open(me, incarnation, &read(File::Outbox), &mut effects)
-                .map_err(StartError::Outbox)?;
+            Outbox::open(me, incarnation, &read(File::Outbox), &mut effects);
         outbox.settle(&chain, &[], &mut effects);
         let council_log = read(File::Council);
         let council = (!council_log.is_empty())
             .then(|| Council::new(now, me, rng.random(), &council_log, &mut effects));
         let books = chain.books();
         let plan = Plan::new(settings, &books.roster, &books.council, &books.benched);
-        Ok(Node {
+        Node {
             me,
             keys,
             effects,
@@ -202,7 +195,17 @@ impl Node {
             chain,
             rng,
             genesis,
-        })
+        }
+    }
+
+    /// Stops this station for good, because of bad state. See [`Halt`].
+    pub fn halt(&mut self, cause: Halt) {
+        self.effects.halt(cause);
+    }
+
+    /// Why this station has halted, if it has.
+    pub fn halted(&self) -> Option<Halt> {
+        self.effects.halted()
     }
 
     fn set_time(&mut self, now: Micros) {
@@ -250,10 +253,10 @@ impl Node {
 
     /// The next thing to do. Call it until it gives none, after each batch of inputs.
     pub fn poll_output(&mut self) -> Option<Output> {
-        while self.effects.outputs.is_empty() && std::mem::take(&mut self.stirred) {
+        while self.effects.is_empty() && std::mem::take(&mut self.stirred) {
             self.advance();
         }
-        let output = self.effects.outputs.pop_front();
+        let output = self.effects.pop();
         if let Some(Output::Event(event)) = &output {
             self.census.note_event(self.now, self.me, event);
         }
@@ -268,6 +271,10 @@ impl Node {
     /// Lets every part act on what has happened, and say when it next has something to do.
     fn advance(&mut self) {
         self.effects.wake_at = self.now + 2 * BEAT;
+        if self.halted().is_some() {
+            (self.council, self.leadership) = (None, None);
+            return;
+        }
         self.advance_council();
         self.advance_census();
         self.advance_tree();

@@ -215,7 +215,7 @@ impl Node {
             self.cadence.cut.ring(self.now, schedule, lead, &mut self.effects)
         {
             let cut = self.cut(round, at, schedule.period);
-            self.effects.outputs.extend(cut.map(Output::Cut));
+            self.effects.extend(cut.map(Output::Cut));
         }
         if self.outbox.len() == 0 && self.children.iter().next().is_none() {
             // With nothing to send, the close is not worth waking for.

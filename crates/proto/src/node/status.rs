@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Node;
 use crate::council::Council;
-use crate::{Micros, Report, Round, StationId};
+use crate::{Halt, Micros, Report, Round, StationId};
 
 /// A summary of a node's state.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -37,6 +37,8 @@ pub struct Status {
     pub over: bool,
     /// Whether the run has closed, and its model is final.
     pub closed: bool,
+    /// Why the station has halted, if it has.
+    pub halted: Option<Halt>,
     /// The length of a round.
     pub period: Micros,
     /// The report of this station's branch. The leader's covers the whole cluster.
@@ -53,7 +55,7 @@ impl Node {
             parent: self.uplink.parent().map(|parent| parent.station),
             children: self.children.iter().count() as u32,
             depth: path.len() as u32 - 1,
-            rooted,
+            rooted: rooted && self.halted().is_none(),
             leading: self.leadership.is_some(),
             member: self.council.is_some(),
             voting: self.council.as_ref().is_some_and(Council::is_voting),
@@ -62,6 +64,7 @@ impl Node {
             at_rest: self.chain.books().marks.iter().all(|mark| mark.at_rest),
             over: self.is_over(),
             closed: self.chain.books().mandate.closed,
+            halted: self.halted(),
             period: self.period(),
             report: self.report(),
         }

@@ -1,4 +1,4 @@
-//! No fault makes one honest station take another for a liar.
+//! No fault makes one honest station take another for a liar, or halt.
 
 use relaywood_proto::{Event, Rejection, StationId};
 
@@ -27,6 +27,9 @@ impl Checker for Honest {
                 || record.is_liar(station)
                 || over_rights && self.reclassified.contains(peer);
             require!(fair, "station {station} rejected a message from {peer}: {reason}");
+        }
+        if let Happening::Event(Event::Halted(cause)) = what {
+            require!(record.is_liar(station), "station {station} halted: {cause}");
         }
         Ok(())
     }

@@ -185,13 +185,13 @@ impl Folder {
     pub fn export(&self, to: &Path) -> Result<Exported> {
         let (genesis, state) = (self.genesis(), self.state());
         let read = |file| disk::peek(&state, genesis.digest(), self.id, file);
-        let chain = saved_chain(genesis, &read(File::Books)?);
+        let chain = saved_chain(genesis, &read(File::Books)?)?;
         let layout = chain.layout();
         let is_final = chain.books().mandate.closed;
         let mut exported = Exported { round: Round(0), whole_until: Round(u64::MAX), is_final };
         let mut weights = vec![0.0; layout.parameters];
         for (id, mark) in layout.fragment_ids().zip(&chain.books().marks) {
-            let saved = saved_params(layout, id, &read(File::Fragment(id))?);
+            let saved = saved_params(layout, id, &read(File::Fragment(id))?)?;
             let problem = "there is no checkpoint of the whole model yet: try again shortly";
             let (round, params) = saved.ok_or_else(|| Error::bad_file(&state, problem))?;
             layout.scatter(id, params.weights(), &mut weights);

@@ -6,14 +6,17 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
-use relaywood_proto::Digest;
+use relaywood_proto::{Digest, STATE_VERSION};
 
 use crate::frame::{HEADER_LEN, Header, has_unwritten_sector};
 use crate::{Error, Result};
 
-const MAGIC: &[u8; 8] = b"rlywood1";
-/// The first frame holds the magic, the owner, and the file's length when it was put in place.
-const LABEL_LEN: usize = MAGIC.len() + 32 + 8;
+const MAGIC: &[u8; 7] = b"rlywood";
+/// The first frame holds the magic, the version, the owner, and the file's length when it was put in
+/// place. Every version starts with the first two.
+const LABEL_LEN: usize = MAGIC.len() + 1 + 32 + 8;
+/// A version is written as its digit.
+const VERSION: u8 = b'0' + STATE_VERSION;
 
 /// Small appends go into zeros that were written ahead, this many at a time. A sync that neither
 /// allocates nor grows the file has no block map to write, and no journal to wait for.
@@ -26,6 +29,8 @@ pub struct Contents {
     pub records: Vec<Bytes>,
     /// What is wrong with the file, if a crash cannot explain it.
     pub damage: Option<String>,
+    /// The file's version, if it is not ours. Nothing more of such a file is read.
+    pub other_version: Option<u8>,
 }
 
 /// A file of records.
@@ -48,7 +53,13 @@ impl Log {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Default::default()),
             read => Bytes::from(read.map_err(Error::disk("read", path))?),
         };
-        let label = frame_at(&bytes, 0).and_then(|(_, label)| parse_label(&label));
+        let label = frame_at(&bytes, 0).map(|(_, label)| label).unwrap_or_default();
+        let version = label.strip_prefix(MAGIC).and_then(<[u8]>::first);
+        if let Some(other) = version.filter(|version| **version != VERSION) {
+            let other_version = Some(other.wrapping_sub(b'0'));
+            return Ok((Contents { other_version, ..Contents::default() }, 0));
+        }
+        let label = parse_label(&label);
         if label.is_some_and(|(found, _)| found != owner) {
             let problem = "this belongs to another run or another station: use another folder";
             return Err(Error::bad_file(path, problem));
@@ -118,7 +129,7 @@ impl Log {
     pub fn replace(&mut self, records: &[Bytes]) -> Result<()> {
         let framed: usize = records.iter().map(|record| HEADER_LEN + record.len()).sum();
         let len = (HEADER_LEN + LABEL_LEN + framed) as u64;
-        let label = [&MAGIC[..], &self.owner.0, &len.to_le_bytes()].concat();
+        let label = [&MAGIC[..], &[VERSION], &self.owner.0, &len.to_le_bytes()].concat();
         let payloads = [&label[..]].into_iter().chain(records.iter().map(|record| &record[..]));
         self.handle = None;
         replace_file(&self.path, |file| write_frames(file, 0, payloads).map(drop))?;
@@ -173,7 +184,8 @@ fn write_frames<'a>(
 }
 
 fn parse_label(label: &[u8]) -> Option<(Digest, u64)> {
-    let (owner, placed_len) = label.strip_prefix(MAGIC)?.split_first_chunk()?;
+    let (owner, placed_len) =
+        label.strip_prefix(MAGIC)?.strip_prefix(&[VERSION])?.split_first_chunk()?;
     Some((Digest(*owner), u64::from_le_bytes(placed_len.try_into().ok()?)))
 }
 
@@ -216,7 +228,7 @@ pub fn scan(bytes: &Bytes, placed_len: Option<u64>) -> (Contents, u64) {
     } else {
         Some(format!("{bad_bytes} bytes, from byte {sound_len} on, fail their checksums"))
     };
-    (Contents { records, damage }, sound_len as u64)
+    (Contents { records, damage, other_version: None }, sound_len as u64)
 }
 
 /// Whether the bad frame at `offset` is cut short or has a hole, as an unfinished write leaves it.

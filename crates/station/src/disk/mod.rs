@@ -8,7 +8,7 @@ use std::fs::{self, TryLockError};
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
-use relaywood_proto::{Digest, File, Genesis, StationId, Ticket, Write, founding_writes};
+use relaywood_proto::{Digest, File, Genesis, Halt, StationId, Ticket, Write, founding_writes};
 use tokio::sync::mpsc::UnboundedSender;
 
 use self::log::Log;
@@ -26,7 +26,7 @@ use crate::{Error, Result};
 pub fn prepare_state(state: &Path, genesis: &Genesis, me: StationId) -> Result<()> {
     let mut folder = StateFolder::lock(state, genesis.digest(), me)?;
     for write in founding_writes(genesis, me) {
-        if !folder.read(write.file)?.is_empty() {
+        if !folder.read(write.file)?.is_empty() || folder.halt.is_some() {
             return Err(Error::bad_file(state, "this folder has been prepared already"));
         }
         folder.logs.get_mut(&write.file).expect("it was just read").replace(&write.records)?;
@@ -39,12 +39,7 @@ fn owner(run: Digest, me: StationId) -> Digest {
 }
 
 fn path_of(state: &Path, file: File) -> PathBuf {
-    match file {
-        File::Outbox => state.join("outbox"),
-        File::Council => state.join("council"),
-        File::Books => state.join("books"),
-        File::Fragment(fragment) => state.join(format!("fragment-{:04}", fragment.0)),
-    }
+    state.join(file.to_string())
 }
 
 pub(crate) fn exists(state: &Path, file: File) -> bool {
@@ -55,6 +50,9 @@ pub(crate) fn exists(state: &Path, file: File) -> bool {
 pub(crate) fn peek(state: &Path, run: Digest, me: StationId, file: File) -> Result<Vec<Bytes>> {
     let path = path_of(state, file);
     let (contents, _) = Log::peek(&path, owner(run, me))?;
+    if let Some(version) = contents.other_version {
+        return Err(Halt::OtherVersion { file, version }.into());
+    }
     contents.damage.map_or(Ok(contents.records), |damage| Err(Error::bad_file(&path, damage)))
 }
 
@@ -74,6 +72,8 @@ pub(crate) struct StateFolder {
     logs: BTreeMap<File, Log>,
     /// What was found damaged, for the operator.
     pub damage: Vec<String>,
+    /// What was found that the station must not go on from.
+    pub halt: Option<Halt>,
 }
 
 impl StateFolder {
@@ -94,12 +94,16 @@ impl StateFolder {
             lock,
             logs: BTreeMap::new(),
             damage: Vec::new(),
+            halt: None,
         })
     }
 
     /// A file's records, less any that damage has made unreliable.
     pub fn read(&mut self, file: File) -> Result<Vec<Bytes>> {
         let (mut log, mut contents) = Log::open(path_of(&self.path, file), self.owner)?;
+        if let Some(version) = contents.other_version {
+            self.halt.get_or_insert(Halt::OtherVersion { file, version });
+        }
         if let Some(damage) = contents.damage {
             // Each update stands alone. In the other files, a part means nothing without the rest.
             if file != File::Outbox {

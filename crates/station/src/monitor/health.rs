@@ -3,6 +3,7 @@
 use relaywood_proto::{Micros, SECOND};
 
 use super::Sources;
+use crate::Error;
 
 /// A station is unwell once it has had no seal for `LATE` plus `LATE_ROUNDS` rounds.
 const LATE: Micros = 5 * SECOND;
@@ -17,7 +18,9 @@ impl Sources {
         };
         let silence = self.shared.now() - self.shared.node.lock().sealed_at();
         let node = status.node;
-        if status.trouble.is_some() {
+        if let Some(cause) = node.halted {
+            Some(Error::Halted(cause).to_string())
+        } else if status.trouble.is_some() {
             status.trouble
         } else if !node.rooted {
             let detail = status.join_failure.map_or(String::new(), |why| format!(": {why}"));

@@ -3,7 +3,7 @@
 use std::io::{IsTerminal, stderr};
 
 use relaywood_proto::{Event, Micros, SECOND, Verdict};
-use tracing::{debug, info, warn};
+use tracing::{debug, error, info, warn};
 pub use tracing_subscriber::filter::LevelFilter;
 
 use crate::shared::Shared;
@@ -52,6 +52,7 @@ impl Logger {
                 info!(parent = parent.0, reason, "took a parent");
             }
             Event::Parent { parent: None, reason } => info!(reason, "has no parent"),
+            Event::Halted(cause) => error!(cause = cause.name(), "halted: {cause}"),
             Event::Leading(true) => info!("leads the council"),
             Event::Leading(false) => info!("no longer leads the council"),
             Event::Restored { round, from: Some(from) } => {

@@ -109,6 +109,8 @@ impl Scrape {
         self.put("tree_children", "Its children.", node.children);
         self.put("updates_waiting", "Own updates that have had no verdict yet.", node.waiting);
         self.put("disk_failing", "Whether its disk refuses writes.", status.trouble.is_some());
+        let (cause, halted) = node.halted.map_or(("", 0.0), |cause| (cause.name(), 1.0));
+        self.put_all("halted", "Whether bad state has stopped it.", ["cause"], [([cause], halted)]);
         self.put("trainer_steps_total", "Gradients submitted.", status.steps as f64);
         self.put("updates_accepted_total", "Own updates made durable.", status.accepted as f64);
         self.put(

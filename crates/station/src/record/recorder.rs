@@ -99,6 +99,7 @@ impl Recorder {
             Event::Restored { round, from } => Fact::Restored { round, from },
             Event::Parent { parent, reason } => Fact::Parent { parent, reason: reason.to_owned() },
             Event::Leading(leading) => Fact::Leading(leading),
+            Event::Halted(cause) => Fact::Trouble(format!("halted: {cause}")),
             Event::Rejected { peer, reason } => {
                 match &mut self.rejections {
                     Some(Fact::Rejected { count, .. }) => *count = count.saturating_add(1),

@@ -1,0 +1,73 @@
+//! Bad state, and what an operator can do about it.
+//!
+//! A station that finds state which it can neither trust nor repair *halts*. It closes its connections,
+//! and writes, sends and accepts nothing more, so it erases no evidence and spreads no damage. To the
+//! others it has crashed. Its process stays up to say why. Nothing about a halt is saved: a restart
+//! finds the same cause again, unless the remedy has been applied.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{File, Round, StationId};
+
+/// The version of what the state files hold. Raise it whenever the encoding of a record changes.
+pub const STATE_VERSION: u8 = 2;
+
+/// Why a station has halted. The message names the remedy.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
+pub enum Halt {
+    /// A state file's label has another version.
+    #[error(
+        "the state file `{file}` is of version {version}, and this build reads version \
+         {STATE_VERSION}. The file has been left alone. Start the station with the build that wrote it"
+    )]
+    OtherVersion {
+        /// The file.
+        file: File,
+        /// Its version.
+        version: u8,
+    },
+    /// A state file passes its checksums, but its records make no sense.
+    #[error(
+        "the state file `{0}` is intact but cannot be decoded. It has been left alone. Start the \
+         station with the build that wrote it. If this is that build, move the file out of the state \
+         folder and restart, and the station will treat it as lost"
+    )]
+    Undecodable(File),
+    /// The council has signed a history that does not continue ours.
+    #[error(
+        "the run has forked: station {peer} has signed seals that do not continue this station's round \
+         {round}. Nothing has been erased. Stop every station, and use `relaywood recover` to continue \
+         from the longer history"
+    )]
+    Fork {
+        /// Our newest round.
+        round: Round,
+        /// The station that showed us the other history.
+        peer: StationId,
+    },
+    /// A committed seal does not follow from a state that matches the seal before it.
+    #[error(
+        "seal {round}, signed by station {signer}, does not replay on this station's verified state, \
+         which has been kept. If other stations carry on, test this machine's memory and processor, \
+         check its build, and restart. If most have halted, remove station {signer} from the network, \
+         restart them, and use `relaywood recover`"
+    )]
+    BadSeal {
+        /// The seal's round.
+        round: Round,
+        /// Its signer.
+        signer: StationId,
+    },
+}
+
+impl Halt {
+    /// The cause in a word or two, for a metric's label.
+    pub fn name(&self) -> &'static str {
+        match self {
+            Halt::OtherVersion { .. } => "other_version",
+            Halt::Undecodable(_) => "undecodable",
+            Halt::Fork { .. } => "fork",
+            Halt::BadSeal { .. } => "bad_seal",
+        }
+    }
+}

@@ -2,7 +2,7 @@
 //!
 //! - Every station applies each seal's [`Step`] to its copy of a fragment's [`Params`].
 //! - A [`Learner`] tells the trainer where to take gradients, and turns them into updates.
-//! - A [`Survey`] of the stations rides up the tree, and from it the leader picks every setting
+//! - A [`Survey`] sums up one sample from each station, and from it the leader picks every setting
 //!   with the functions in [`tune`].
 
 mod accumulator;

@@ -1,16 +1,15 @@
-//! What the leader knows about the stations: histograms that relays merge on the way up.
+//! What the leader knows about the stations: quantiles of one sample from each.
 //!
-//! Only quantiles are read from them, so a few stations that lie move nothing far.
+//! A plain quantile is not enough against a liar. Among few stations, or far out in a tail, the next
+//! value may be many times the last. So each quantile is regularised towards that of the trusted
+//! stations: every 1% by which it departs from theirs takes the word of one more partly trusted station.
 
-use std::collections::BTreeMap;
 use std::convert::identity;
 
 use serde::{Deserialize, Serialize};
 
-const BINS_PER_OCTAVE: f32 = 4.0;
-/// The bins cover 2⁻⁴⁰ to 2²⁴, which bounds a survey's size.
-const LOWEST_OCTAVE: f32 = -40.0;
-const MAX_STATIONS: u32 = 1 << 24;
+/// The most by which one partly trusted station can multiply or divide any quantile.
+const INFLUENCE: f32 = 1.01;
 /// A station makes up for much of what happens during its own step, so this share of it is lag.
 const STEP_SHARE: f32 = 0.4;
 
@@ -29,26 +28,29 @@ pub struct Sample {
     pub rows: f32,
 }
 
-/// Counts of positive values, in bins of equal ratio.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-struct Histogram(BTreeMap<u8, u32>);
+/// The positive values that the stations gave for one measurement, in order.
+#[derive(Clone, Debug, Default, PartialEq)]
+struct Column {
+    trusted: Vec<f32>,
+    /// Everyone's, each with its rank from 1.
+    all: Vec<(f32, i32)>,
+}
 
-impl Histogram {
-    fn of(value: f32) -> Self {
-        let known = value.is_finite() && value > 0.0;
-        let bin = ((value.log2() - LOWEST_OCTAVE) * BINS_PER_OCTAVE).round() as u8;
-        Self(known.then_some((bin, 1)).into_iter().collect())
-    }
+/// The rank, from 1, of a quantile among `count` values.
+fn rank(quantile: f32, count: usize) -> usize {
+    ((count as f32 * quantile).ceil() as usize).clamp(1, count)
+}
 
-    fn merge(&mut self, other: &Self) {
-        for (&bin, &count) in &other.0 {
-            let total = self.0.entry(bin).or_default();
-            *total = total.saturating_add(count);
-        }
-    }
-
-    fn count(&self) -> u64 {
-        self.0.values().map(|&count| u64::from(count)).sum()
+impl Column {
+    fn new(trusted: &[Sample], others: &[Sample], read: fn(&Sample) -> f32) -> Self {
+        let sorted = |samples: &[&[Sample]]| {
+            let mut values: Vec<_> = samples.iter().copied().flatten().map(read).collect();
+            values.retain(|value| value.is_finite() && *value > 0.0);
+            values.sort_unstable_by(f32::total_cmp);
+            values
+        };
+        let all = sorted(&[trusted, others]).into_iter().zip(1..).collect();
+        Self { trusted: sorted(&[trusted]), all }
     }
 
     /// The mean of `map` over five evenly spread quantiles, which the outer tenths cannot move.
@@ -56,65 +58,52 @@ impl Histogram {
         [0.11, 0.3, 0.5, 0.7, 0.89].map(|at| map(self.quantile(at))).iter().sum::<f32>() / 5.0
     }
 
-    /// Zero if the histogram is empty.
+    /// The least `x` for which the values up to `x`, plus one for each factor of [`INFLUENCE`] by which
+    /// `x` is above the trusted stations' quantile, reach the quantile's rank. Zero if there are no values.
     fn quantile(&self, quantile: f32) -> f32 {
-        let rank = (self.count() as f32 * quantile.clamp(0.0, 1.0)).ceil().max(1.0) as u64;
-        let mut seen = 0;
-        let reached = self.0.iter().find(|&(_, &count)| {
-            seen += u64::from(count);
-            seen >= rank
-        });
-        reached.map_or(0.0, |(&bin, _)| (f32::from(bin) / BINS_PER_OCTAVE + LOWEST_OCTAVE).exp2())
+        if self.all.is_empty() {
+            return 0.0;
+        }
+        // If no trusted station trains, the others' median is the hardest figure for a liar to move.
+        let anchor = match self.trusted.len() {
+            0 => self.all[rank(0.5, self.all.len()) - 1].0,
+            count => self.trusted[rank(quantile, count) - 1],
+        };
+        let wanted = rank(quantile, self.all.len()) as i32;
+        let least = |counted: i32| anchor * INFLUENCE.powi(wanted - counted);
+        let under = self.all.partition_point(|&(value, rank)| value < least(rank));
+        self.all.get(under).map_or(f32::MAX, |next| next.0).min(least(under as i32))
     }
 }
 
 /// A summary of many stations' samples. Whatever nobody has reported reads as zero.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Survey {
-    stations: u32,
-    step_s: Histogram,
-    loop_s: Histogram,
-    norm: Histogram,
-    loss: Histogram,
-    rows: Histogram,
+    step_s: Column,
+    loop_s: Column,
+    norm: Column,
+    loss: Column,
+    rows: Column,
+}
+
+/// The survey of stations that are all trusted.
+impl FromIterator<Sample> for Survey {
+    fn from_iter<I: IntoIterator<Item = Sample>>(samples: I) -> Self {
+        Self::new(&Vec::from_iter(samples), &[])
+    }
 }
 
 impl Survey {
-    /// The survey of one station.
-    pub fn of(sample: Sample) -> Self {
+    /// The survey of these stations. The caller must give each station once.
+    pub fn new(trusted: &[Sample], partly_trusted: &[Sample]) -> Self {
+        let column = |read| Column::new(trusted, partly_trusted, read);
         Self {
-            stations: 1,
-            step_s: Histogram::of(sample.step_s),
-            loop_s: Histogram::of(sample.loop_s),
-            norm: Histogram::of(sample.norm),
-            loss: Histogram::of(sample.loss),
-            rows: Histogram::of(sample.rows),
+            step_s: column(|sample| sample.step_s),
+            loop_s: column(|sample| sample.loop_s),
+            norm: column(|sample| sample.norm),
+            loss: column(|sample| sample.loss),
+            rows: column(|sample| sample.rows),
         }
-    }
-
-    /// Adds the stations of `other`.
-    pub fn merge(&mut self, other: &Survey) {
-        self.stations = self.stations.saturating_add(other.stations);
-        self.step_s.merge(&other.step_s);
-        self.loop_s.merge(&other.loop_s);
-        self.norm.merge(&other.norm);
-        self.loss.merge(&other.loss);
-        self.rows.merge(&other.rows);
-    }
-
-    /// How many stations the survey covers.
-    pub fn stations(&self) -> u32 {
-        self.stations
-    }
-
-    /// Whether honest merging could have made this survey: no station is counted twice.
-    pub fn is_sane(&self) -> bool {
-        let histograms = [&self.step_s, &self.loop_s, &self.norm, &self.loss, &self.rows];
-        self.stations <= MAX_STATIONS
-            && histograms.iter().all(|histogram| {
-                histogram.count() <= u64::from(self.stations)
-                    && histogram.0.values().all(|&count| count > 0)
-            })
     }
 
     /// A quantile, from 0 to 1, of the stations' loop times.
@@ -130,6 +119,11 @@ impl Survey {
     /// The median training loss.
     pub fn loss(&self) -> f32 {
         self.loss.quantile(0.5)
+    }
+
+    /// The mean training loss, taken over sixteen evenly spread quantiles.
+    pub fn mean_loss(&self) -> f32 {
+        (0..16u8).map(|at| self.loss.quantile((f32::from(at) + 0.5) / 16.0)).sum::<f32>() / 16.0
     }
 
     pub(crate) fn typical_lag_s(&self) -> f32 {
@@ -153,5 +147,42 @@ impl Survey {
     /// The norm that the share `quantile` of the stations stay under. Zero until one has reported.
     pub fn norm(&self, quantile: f32) -> f32 {
         self.norm.quantile(quantile)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn steps(times: impl IntoIterator<Item = f32>) -> Vec<Sample> {
+        times.into_iter().map(|step_s| Sample { step_s, ..Sample::default() }).collect()
+    }
+
+    #[test]
+    fn trusted_stations_give_plain_quantiles() {
+        let survey = Survey::from_iter(steps([4.0, 0.0, 1.0, f32::NAN, 3.0, 2.0]));
+        assert_eq!([0.0, 0.5, 0.51, 1.0].map(|at| survey.step_s(at)), [1.0, 2.0, 3.0, 4.0]);
+        assert_eq!(survey.norm(0.5), 0.0);
+    }
+
+    #[test]
+    fn one_partly_trusted_station_moves_no_quantile_by_more_than_a_hundredth() {
+        let spread = |count: i32| (0..count).map(|index| 3f32.powi(index % 7));
+        for (trusted, others) in [(1, 0), (1, 3), (2, 1), (3, 0), (7, 2), (50, 13)] {
+            let survey =
+                |said| Survey::new(&steps(spread(trusted)), &steps(spread(others).chain([said])));
+            let lies = [0.0, 1e-30, 2.0, 30.0, 1e30, f32::INFINITY].map(survey);
+            for at in [0.0, 0.11, 0.5, 0.75, 0.9, 0.98, 1.0] {
+                let mut read = lies.each_ref().map(|survey| survey.step_s(at));
+                read.sort_by(f32::total_cmp);
+                assert!(read[5] / read[0] < 1.0101, "{trusted} and {others} at {at}: {read:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn many_partly_trusted_stations_are_believed() {
+        let survey = Survey::new(&steps([1.0; 100]), &steps([3.0; 540]));
+        assert_eq!(survey.step_s(0.5), 3.0);
     }
 }

@@ -11,9 +11,7 @@ const STATIONS: u32 = 20;
 const HONEST: Sample = Sample { step_s: 0.1, loop_s: 0.4, norm: 1.0, loss: 1.0, rows: 100.0 };
 
 fn survey(samples: impl IntoIterator<Item = Sample>) -> Survey {
-    let mut survey = Survey::default();
-    samples.into_iter().for_each(|sample| survey.merge(&Survey::of(sample)));
-    survey
+    samples.into_iter().collect()
 }
 
 fn conditions(survey: &Survey, round: u32) -> Conditions<'_> {

@@ -7,8 +7,9 @@ use relaywood_optim::Step;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Amendment, Digest, Entry, Excerpt, Genesis, Keys, Layout, Ledger, Mandate, Plan, Rejection,
-    Roster, Round, Seal, Settings, Sponsors, StationId, Terms, UpdateId, Voucher, Vouchers,
+    Amendment, Change, Digest, Entry, Excerpt, Genesis, Keys, Layout, Ledger, Mandate, Plan,
+    Rejection, Roster, Round, Seal, Settings, Sponsors, StationId, Terms, UpdateId, Voucher,
+    Vouchers,
 };
 
 /// The spans in a partly trusted station's account: so many at first, and then one every ten minutes.
@@ -161,7 +162,7 @@ impl Chain {
 
     /// The same in seconds.
     pub fn elapsed_s(&self) -> f32 {
-        self.elapsed_ms() as f32 / 1e3
+        self.head.as_ref().map_or(0.0, |seal| seal.elapsed_s())
     }
 
     /// The last round that is open to offers.
@@ -263,8 +264,16 @@ impl Chain {
                     books.amend_roster();
                 }
                 Amendment::Vouch(station, voucher) => _ = books.vouchers.insert(*station, *voucher),
-                Amendment::Order(order) => books.obey(order),
-                Amendment::Close => books.mandate.closed = true,
+                Amendment::Order(order) => {
+                    books.obey(order);
+                    if matches!(order.change, Change::Finish { at_s } if at_s > seal.elapsed_s()) {
+                        books.mandate.extended_at = seal.round;
+                    }
+                }
+                Amendment::Close { undrained } => {
+                    books.mandate.closed = true;
+                    books.mandate.undrained.clone_from(undrained);
+                }
                 Amendment::Bench(station) => drop(books.benched.insert(*station)),
                 Amendment::Unbench(station) => drop(books.benched.remove(station)),
                 Amendment::Quarantine(station) => {

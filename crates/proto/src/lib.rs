@@ -9,6 +9,7 @@
 //! | `outbox` | this station's own updates, until each has its verdict |
 //! | `relay` | the unsealed sums heard so far, and each edge's tally |
 //! | `sealer` | on the leader: the next seal |
+//! | `table` | each station's latest row, from which the leader picks settings and closes the run |
 //! | `council` | Raft, and how a member returns to it safely |
 //! | `chain`, `replica` | the books and the model, which follow from the seals alone |
 //! | `order` | the operator's changes to the roster, and the run's end |
@@ -51,6 +52,7 @@ mod seal;
 mod sealer;
 mod steward;
 mod strain;
+mod table;
 mod update;
 mod uplink;
 mod vector;
@@ -81,6 +83,7 @@ pub use plan::{Choice, Plan};
 pub use roster::{Roster, Station, Trust};
 pub use schedule::Schedule;
 pub use seal::{Amendment, Seal};
+pub use table::Row;
 pub use update::{Entry, Terms, Update, Verdict};
 pub use vector::{Packed, Vector};
 pub use view::View;

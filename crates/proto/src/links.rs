@@ -110,7 +110,7 @@ impl Links {
 
     /// Whether the next `advance` would ping this peer. A report is worth gathering only then.
     pub fn ping_is_due(&self, now: Micros, id: StationId) -> bool {
-        self.peers.get(&id).is_some_and(|peer| peer.ping_is_due(now))
+        self.peers.get(&id).is_some_and(|peer| peer.state == State::Open && peer.ping_is_due(now))
     }
 
     /// Dials, pings and hangs up. `as_child` is the parent, with the edge and the report for its ping.

@@ -3,13 +3,12 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use relaywood_optim::Survey;
 use serde::{Deserialize, Serialize};
 
 use crate::council::CouncilMessage;
 use crate::{
     Books, CensusMessage, Entry, Excerpt, FragmentId, Layout, Micros, Packed, Rejection, Round,
-    Schedule, Seal, StationId,
+    Row, Schedule, Seal, StationId,
 };
 
 /// The most relays or leaves that one report names.
@@ -147,13 +146,11 @@ pub struct Ping {
     pub as_child: Option<(EdgeId, Box<Report>)>,
 }
 
-/// What a branch tells the leader. Reports are merged on the way, so their size hardly grows.
+/// What a branch tells the leader. Nothing in it is added up, so nothing can be counted twice.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Report {
-    /// The stations in the branch.
-    pub reach: u32,
-    /// Their speeds, delays, norms and losses.
-    pub survey: Survey,
+    /// The rows that have reached the sender since its last ping on this edge.
+    pub rows: Vec<Row>,
     /// Planned parents, each with a station in the branch that has had to leave it.
     pub deserted: Vec<(StationId, StationId)>,
     /// Partly trusted stations, each with a parent that is not its sponsor.
@@ -164,12 +161,8 @@ pub struct Report {
     pub accused: Vec<StationId>,
     /// The longest that any station waits between a round's close and its seal.
     pub longest_wait: Micros,
-    /// How much of each round the slowest link has been measured to need.
+    /// How much of each round the slowest trusted station's link has been measured to need.
     pub link_need: Micros,
-    /// The time that each station's pings to its parent spend in queues, added up.
-    pub queueing: Micros,
-    /// Whether any station in it has an update that waits for its verdict.
-    pub waiting: bool,
 }
 
 /// A station's account of itself, for a station that is or might become its child.
@@ -198,7 +191,7 @@ pub struct Pulse {
 }
 
 impl Report {
-    /// Adds another branch's report.
+    /// Takes in another branch's report, apart from its rows.
     pub fn merge(&mut self, other: &Report) {
         fn unite<T: Ord + Copy>(ours: &mut Vec<T>, theirs: &[T]) {
             ours.extend(theirs);
@@ -206,10 +199,6 @@ impl Report {
             ours.dedup();
             ours.truncate(MAX_REPORTED);
         }
-        self.reach = self.reach.saturating_add(other.reach);
-        self.survey.merge(&other.survey);
-        self.queueing = self.queueing.saturating_add(other.queueing);
-        self.waiting |= other.waiting;
         self.spoiled |= other.spoiled;
         self.longest_wait = self.longest_wait.max(other.longest_wait);
         self.link_need = self.link_need.max(other.link_need);
@@ -221,7 +210,7 @@ impl Report {
     fn is_sane(&self) -> bool {
         let longest = self.deserted.len().max(self.adopted.len()).max(self.accused.len());
         let is_span = |span: Micros| (0..MAX_NUMBER as Micros).contains(&span);
-        self.survey.is_sane() && is_span(self.longest_wait) && longest <= MAX_REPORTED
+        is_span(self.longest_wait) && longest <= MAX_REPORTED
     }
 }
 

@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::vouchers::{Voucher, has_sat};
 use crate::{
-    Books, Digest, Keys, PublicKey, Rejection, Roster, Seal, Signature, Station, StationId, Trust,
+    Books, Digest, Keys, PublicKey, Rejection, Roster, Round, Seal, Signature, Station, StationId,
+    Trust,
 };
 
 /// What an operator can order.
@@ -62,8 +63,12 @@ pub struct Mandate {
     pub leaving: BTreeMap<StationId, Station>,
     /// The end of training, if the operator has set one in place of the planned one.
     pub finish_at_s: Option<f32>,
+    /// The last round in which that end was set in the future. Stations that had stopped train again.
+    pub extended_at: Round,
     /// Whether the model is final. Later seals are empty, and only help stations to catch up.
     pub closed: bool,
+    /// The stations that had not drained by then. Updates that they had accepted may have no verdict.
+    pub undrained: Vec<StationId>,
 }
 
 /// A seal and the books as of it: all that a station needs in order to take up the chain there.

@@ -34,8 +34,12 @@ pub enum Amendment {
     Alarm,
     /// An order of the operator's.
     Order(Box<Order>),
-    /// Training is over and has drained. The model is final.
-    Close,
+    /// Training is over, and the model is final.
+    Close {
+        /// The stations that were not known to have drained. There are none unless the operator has
+        /// ordered the run to finish.
+        undrained: Vec<StationId>,
+    },
 }
 
 /// What the council decided for one round.
@@ -79,6 +83,11 @@ impl Seal {
     /// The digest of everything but the signature.
     pub fn digest(&self) -> Digest {
         Digest::of(&Seal { signature: Signature::default(), ..self.clone() })
+    }
+
+    /// Training time so far, in seconds.
+    pub fn elapsed_s(&self) -> f32 {
+        self.elapsed_ms as f32 / 1e3
     }
 
     /// What one step of the sum is worth in the round's mean update: the grid over n.

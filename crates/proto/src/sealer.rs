@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use relaywood_optim::{Conditions, tune};
+use relaywood_optim::{Conditions, Survey, tune};
 use serde::{Deserialize, Serialize};
 
 use crate::bound::bounded;
@@ -15,9 +15,10 @@ use crate::layout::NOMINAL_BITS;
 use crate::relay::{Open, Sum};
 use crate::replica::{Fragment, Replica};
 use crate::schedule::MAX_PERIOD;
+use crate::table::Summary;
 use crate::{
-    Amendment, Chain, Digest, FragmentId, Keys, MS, Micros, Packed, PackedManifest, Report, Round,
-    SECOND, Schedule, Seal, Settings, Signature, StationId, Terms, Vector, Verdict,
+    Amendment, Chain, Digest, Entry, FragmentId, Keys, MS, Micros, Packed, PackedManifest, Report,
+    Round, SECOND, Schedule, Seal, Settings, Signature, StationId, Terms, Vector, Verdict,
 };
 
 /// The most rounds that are open at once.
@@ -59,6 +60,7 @@ pub(crate) struct Desk<'a> {
     pub keys: &'a dyn Keys,
     pub replica: &'a Replica,
     pub report: &'a Report,
+    pub summary: &'a Summary,
     pub bottleneck_mbit: f32,
 }
 
@@ -76,8 +78,8 @@ pub(crate) struct Sealer {
     clock_zero: Micros,
     /// When a round last had a vector in it.
     fed_at: Micros,
-    /// When a round last named an update, even a refused one.
-    named_at: Micros,
+    /// When the run was last training, or a round last named a trusted station's update.
+    busy_at: Micros,
     /// The last round that had a higher cap, or may have had under another leader.
     cap_fell_at: Round,
 }
@@ -100,7 +102,7 @@ impl Sealer {
             round_bytes: chain.layout().len(FragmentId(0)) as f32 * NOMINAL_BITS / 8.0,
             clock_zero: applied_at - head.map_or(0, |seal| seal.elapsed_ms as Micros * MS),
             fed_at: now,
-            named_at: now,
+            busy_at: now,
             cap_fell_at: chain.horizon(),
         }
     }
@@ -136,16 +138,10 @@ impl Sealer {
         self.tip.is_overtime(seconds(now - self.clock_zero), settings)
     }
 
-    /// Whether no update has come for so long that no station in reach can have one waiting.
-    pub fn is_quiet(&self, now: Micros, report: &Report) -> bool {
-        let slowest_loop = micros(report.survey.loop_s(1.0).min(600.0));
-        // An update can wait many rounds for room under the cap. A liar could claim one for ever.
-        let patience = match self.tip.books().mandate.finish_at_s {
-            _ if !report.waiting => 3 * SECOND,
-            Some(_) => 40 * SECOND,
-            None => return false,
-        };
-        now - self.named_at > patience + 2 * self.sweep() + 2 * slowest_loop
+    /// For how long training has been over, and no trusted station has had an update sealed. The others
+    /// do not count, as one could go on offering for ever.
+    pub fn idle_for(&self, now: Micros) -> Micros {
+        now - self.busy_at
     }
 
     /// Forgets fragments that the replica has caught up with.
@@ -185,11 +181,9 @@ impl Sealer {
             Sum { manifest: [].into(), vector, checksum: 0, packed: None }
         });
         let fed = manifest.iter().any(|entry| !matches!(entry.verdict, Verdict::Refused { .. }));
-        // A station in quarantine has updates waiting, though none is named. It counts as away.
-        let books = self.tip.books();
-        let awaited = !books.quarantined.is_empty() && books.mandate.finish_at_s.is_none();
-        if !manifest.is_empty() || awaited {
-            self.named_at = now;
+        let is_trusted = |entry: &Entry| self.tip.roster().is_trusted(entry.id.origin);
+        if !self.is_overtime(now, desk.settings) || manifest.iter().any(is_trusted) {
+            self.busy_at = now;
         }
         if fed {
             self.fed_at = now;
@@ -225,7 +219,7 @@ impl Sealer {
             signer: desk.me,
             signature: Signature::default(),
         };
-        if fed || seal.terms.is_some() && self.is_coasting(now, desk.settings, desk.report) {
+        if fed || seal.terms.is_some() && self.is_coasting(now, desk.settings, conditions.survey) {
             let previous = self.tip.books().marks[id.index()].step;
             let updates =
                 manifest.iter().filter(|entry| entry.verdict == Verdict::Full).count() as u32;
@@ -252,18 +246,19 @@ impl Sealer {
     }
 
     /// Momentum runs on through empty rounds, but not once the stations have stopped.
-    pub fn is_coasting(&self, now: Micros, settings: &Settings, report: &Report) -> bool {
-        let usual_gap = micros(report.survey.step_s(0.5).min(3600.0)) + self.sweep();
+    pub fn is_coasting(&self, now: Micros, settings: &Settings, survey: &Survey) -> bool {
+        let usual_gap = micros(survey.step_s(0.5).min(3600.0)) + self.sweep();
         !self.is_overtime(now, settings) && now - self.fed_at < 2 * SECOND + 2 * usual_gap
     }
 
-    fn sweep(&self) -> Micros {
+    /// The time that a sweep takes at present.
+    pub fn sweep(&self) -> Micros {
         self.schedule.period * Micros::from(self.tip.layout().fragments)
     }
 
     fn conditions<'a>(&self, now: Micros, desk: &Desk<'a>, id: FragmentId) -> Conditions<'a> {
         let timed = Conditions {
-            survey: &desk.report.survey,
+            survey: &desk.summary.survey,
             stations: self.tip.roster().size(),
             fragments: self.tip.layout().fragments,
             fragment_len: self.tip.layout().len(id) as u32,
@@ -359,7 +354,7 @@ impl Sealer {
     }
 
     fn wanted_period(&mut self, desk: &Desk) -> Micros {
-        let (survey, settings) = (&desk.report.survey, desk.settings);
+        let (survey, settings) = (&desk.summary.survey, desk.settings);
         let fragments = settings.layout.fragments as f32;
         let for_learning = micros(tune::sweep_s(survey) / fragments);
         let share = if settings.layout.is_large() { LARGE_LINK_SHARE } else { LINK_SHARE };
@@ -380,8 +375,7 @@ impl Sealer {
             for_learning.max(for_window).max(for_bound).min(self.schedule.period * 3 / 2);
         let chosen = for_delays.max(for_links).max(MIN_PERIOD);
         // If pings queue all over the tree, the relays are short of time, and have more with fewer rounds.
-        let for_relays =
-            4 * (desk.report.queueing / Micros::from(desk.report.reach.max(1))).min(SECOND);
+        let for_relays = 4 * desk.summary.queueing.min(SECOND);
         // The roster's speeds hold until some link turns out unable to keep up with them.
         let need = desk.report.link_need.min(MAX_PERIOD) as f32;
         let for_slow_link = if need > FULL_LINK * chosen as f32 { need / share } else { 0.0 };

@@ -44,7 +44,7 @@ pub fn run(setup: &Setup, profile: &Profile, variant: Variant, stop_s: f64) -> O
     for fragment in (0..profile.fragments).cycle() {
         let round_s = leader.sweep_s / profile.fragments as f64;
         now_s += round_s;
-        let mut survey = Survey::default();
+        let mut samples = Vec::new();
         for (at, station) in stations.iter_mut().enumerate() {
             if profile.cut_off_s.contains(&now_s)
                 && at as f64 >= count as f64 * (1.0 - profile.cut_off_share)
@@ -54,7 +54,7 @@ pub fn run(setup: &Setup, profile: &Profile, variant: Variant, stop_s: f64) -> O
                 station.stop_until(now_s + rng.random_range(DOWN_S), &leader);
             }
             station.train_until(now_s - station.delay_s, &leader);
-            survey.merge(&Survey::of(station.sample(profile)));
+            samples.push(station.sample(profile));
         }
         if let Some(scale) = leader.scale {
             let mut sum = vec![0; leader.fragments[fragment].newest().params.weights().len()];
@@ -65,7 +65,7 @@ pub fn run(setup: &Setup, profile: &Profile, variant: Variant, stop_s: f64) -> O
             }
             leader.close(now_s, fragment, sum, scale.grid, updates);
         }
-        leader.retune(now_s, survey);
+        leader.retune(now_s, Survey::from_iter(samples));
         if now_s >= measure_s.min(stop_s) {
             let model = leader.model(if profile.lock_step { f64::MAX } else { now_s });
             curve.push((now_s, setup.mlp.accuracy(&model, &setup.task.test)));

@@ -176,8 +176,7 @@ impl<'a> Run<'a> {
     fn step(&mut self, number: u32) {
         let (layout, stations) = (&self.settings.layout, self.stations.len() as u32);
         let samples = self.stations.par_iter_mut().map(|s| s.step(layout, &self.fragments));
-        let mut survey = Survey::default();
-        samples.collect::<Vec<_>>().into_iter().for_each(|s| survey.merge(&Survey::of(s)));
+        let survey = Survey::from_iter(samples.collect::<Vec<_>>());
         for id in layout.fragment_ids() {
             let timed = Conditions {
                 survey: &survey,

@@ -11,10 +11,15 @@ use crate::links::BEAT;
 use crate::sealer::{Desk, MAX_WINDOW, Proposal, Sealer};
 use crate::steward::Steward;
 use crate::strain::Route;
+use crate::table::Summary;
 use crate::vouchers;
 use crate::{
-    Amendment, CouncilMessage, Event, Order, Rejection, Report, Round, SECOND, Seal, StationId,
+    Amendment, CouncilMessage, Event, Micros, Order, Rejection, Report, Round, SECOND, Seal,
+    StationId,
 };
+
+/// How long the first terms wait for a trusted station's norm. After that the others' must do.
+const FIRST_TERMS_WAIT: Micros = 10 * SECOND;
 
 /// One term as the root of the tree.
 pub(super) struct Leadership {
@@ -266,8 +271,8 @@ impl Node {
             // The schedule is kept current, or the usual rules would take over with arrears.
             let sealer = self.leadership.as_mut().and_then(|leadership| leadership.sealer.as_mut());
             sealer.into_iter().for_each(|sealer| sealer.forgive_arrears(self.now));
-            let report = self.report();
-            self.step_is_due(schedule.round, &report) && self.may_seal(&report)
+            self.refresh_row();
+            self.step_is_due(schedule.round) && self.may_seal(&self.summary())
         } else {
             self.effects.is_due(self.now, due_at)
         };
@@ -275,14 +280,15 @@ impl Node {
             return;
         }
         self.stirred = true;
-        let report = self.report();
-        if !self.may_seal(&report) {
+        self.refresh_row();
+        let (report, summary) = (self.report(), self.summary());
+        if !self.may_seal(&summary) {
             let sealer = self.leadership.as_mut().and_then(|leadership| leadership.sealer.as_mut());
             sealer.into_iter().for_each(|sealer| sealer.postpone(self.now + BEAT / 5));
             return;
         }
-        let mut amendments = self.amendments(&report);
-        amendments.extend(self.ordered_amendment(&report));
+        let mut amendments = self.amendments(&report, &summary);
+        amendments.extend(self.ordered_amendment());
         let (Some(Leadership { sealer: Some(sealer), .. }), Some(council)) =
             (&mut self.leadership, &mut self.council)
         else {
@@ -294,6 +300,7 @@ impl Node {
             keys: &*self.keys,
             replica: &self.replica,
             report: &report,
+            summary: &summary,
             bottleneck_mbit: self.plan.bottleneck_mbit(),
         };
         let proposal = sealer.propose(self.now, &desk, self.relay.get(schedule.round), amendments);
@@ -303,20 +310,27 @@ impl Node {
         self.announce_schedule(schedule);
     }
 
+    /// What the stations' rows come to.
+    pub(super) fn summary(&self) -> Summary {
+        let only_trusted = self.chain.latest_terms().is_none()
+            && self.now - self.census.leading_since < FIRST_TERMS_WAIT;
+        self.table.summary(self.now, self.chain.roster(), only_trusted)
+    }
+
     /// A council that can reach under a third of the roster would train on those stations' data alone,
     /// and make everyone else's updates stale. Once training is over, what is left drains regardless.
-    fn may_seal(&self, report: &Report) -> bool {
+    fn may_seal(&self, summary: &Summary) -> bool {
         // An order goes through in any case: it may be the one that removes the missing stations.
         let ordered = self.leadership.as_ref().is_some_and(|leadership| leadership.order.is_some());
         self.sealer().is_some_and(|sealer| {
-            let in_reach = ordered || report.reach.saturating_mul(3) >= self.chain.roster().size();
+            let in_reach = ordered || 3 * summary.reach >= self.chain.roster().size();
             let in_flight = sealer.tip().round().since(self.chain.round());
             in_flight < MAX_WINDOW / 4
                 && (in_reach || sealer.is_overtime(self.now, &self.genesis.settings))
         })
     }
 
-    fn amendments(&mut self, report: &Report) -> Vec<Amendment> {
+    fn amendments(&mut self, report: &Report, summary: &Summary) -> Vec<Amendment> {
         let recent_rounds = (10 * SECOND / self.period()).max(2) as u64;
         let (Some(Leadership { sealer: Some(sealer), steward, quarantines, .. }), Some(council)) =
             (&mut self.leadership, &mut self.council)
@@ -331,7 +345,7 @@ impl Node {
                     .is_some_and(|account| tip.round().since(account.last_round) < recent_rounds)
         };
         let mut amendments = steward.review(self.now, (tip, &self.plan), report, is_alive);
-        let stopped = !sealer.is_coasting(self.now, &self.genesis.settings, report);
+        let stopped = !sealer.is_coasting(self.now, &self.genesis.settings, &summary.survey);
         amendments.extend(quarantines.review(self.now, tip, &report.accused, stopped));
         // Seats change one at a time, each in the books before the next is thought of.
         if tip.books().council == self.chain.books().council

@@ -11,7 +11,7 @@
 use std::ops::RangeInclusive;
 
 use super::Node;
-use crate::{Cut, EdgeId, Link, Message, Micros, Output, Report, Round, StationId};
+use crate::{Cut, EdgeId, Link, Message, Micros, Output, Round, StationId};
 
 /// A large model's fragments are cut as the disk takes them, so that the first are on their way
 /// while the rest are still being coded.
@@ -105,8 +105,8 @@ impl Node {
     }
 
     /// Whether the leader should seal `round` now.
-    pub(super) fn step_is_due(&self, round: Round, report: &Report) -> bool {
-        let announces_terms = round.0 <= self.sweep_len() && report.survey.norm(0.75) > 0.0;
+    pub(super) fn step_is_due(&self, round: Round) -> bool {
+        let announces_terms = round.0 <= self.sweep_len() && self.summary().survey.norm(0.75) > 0.0;
         announces_terms || self.is_complete(round)
     }
 

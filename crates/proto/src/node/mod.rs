@@ -40,6 +40,7 @@ use crate::relay::Relay;
 use crate::replica::{Fragment, Replica};
 use crate::sealer::FIRST_PERIOD;
 use crate::strain::Strain;
+use crate::table::Table;
 use crate::uplink::Uplink;
 use crate::{
     Chain, Event, File, FragmentId, Genesis, Halt, Incarnation, Keys, Micros, Output, Plan, Round,
@@ -120,6 +121,7 @@ pub struct Node {
     children: Children,
     budgets: Budgets,
     conduct: Conduct,
+    table: Table,
     census: Census,
 
     council: Option<Council>,
@@ -186,6 +188,7 @@ impl Node {
             children: Children::new(settings.busy_time()),
             budgets: Budgets::default(),
             conduct: Conduct::new(layout.fragments),
+            table: Table::new(books, settings.busy_time()),
             census: Census::default(),
             council,
             outsider: Outsider::default(),

@@ -163,6 +163,10 @@ impl Node {
             self.chain.layout().len(cut.fragment),
             "an update of the wrong length"
         );
+        // The station may have said since the cut that it has drained, and the run may close on that.
+        if self.is_over() {
+            return;
+        }
         let ticket = self.outbox.log(&cut, base, Vector(values), &mut self.effects);
         let due_at = self.cadence.cut.rang_at;
         self.cadence.updated_at[cut.fragment.index()] = Some(due_at);

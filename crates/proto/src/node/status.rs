@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Node;
 use crate::council::Council;
-use crate::{Halt, Micros, Report, Round, StationId};
+use crate::{Halt, Micros, Round, StationId};
 
 /// A summary of a node's state.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -41,8 +41,11 @@ pub struct Status {
     pub halted: Option<Halt>,
     /// The length of a round.
     pub period: Micros,
-    /// The report of this station's branch. The leader's covers the whole cluster.
-    pub report: Report,
+    /// How many stations of its branch it has heard from lately. The leader's is the whole cluster.
+    pub reach: u32,
+    /// The stations that had not drained when the run closed. Updates that they had accepted may have
+    /// had no verdict.
+    pub undrained: Vec<StationId>,
 }
 
 impl Node {
@@ -66,7 +69,8 @@ impl Node {
             closed: self.chain.books().mandate.closed,
             halted: self.halted(),
             period: self.period(),
-            report: self.report(),
+            reach: self.table.present(self.now).count() as u32,
+            undrained: self.chain.books().mandate.undrained.clone(),
         }
     }
 }

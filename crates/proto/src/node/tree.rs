@@ -1,19 +1,17 @@
 //! Keeping a place in the tree: pings, pulses, reports and changes of parent.
 
-use relaywood_optim::{Sample, Survey};
+use relaywood_optim::Sample;
 
 use super::Node;
 use crate::children::{Child, MARGIN};
 use crate::message::{MAX_DEPTH, MAX_REPORTED};
 use crate::uplink::{BETTER_PLACE, Situation};
 use crate::{
-    EdgeId, Event, Link, MS, Message, Micros, Ping, Plan, Pulse, Rejection, Report, Round, SECOND,
+    EdgeId, Event, Link, Message, Micros, Ping, Plan, Pulse, Rejection, Report, Round, Row, SECOND,
     Schedule, StationId,
 };
 
-/// The most that a partly trusted station's link is believed to need. It might be pretending.
-const LEAF_MAY_NEED: Micros = 200 * MS;
-/// Nor is it believed to wait much longer for its seals than its parent does.
+/// A partly trusted station is not believed to wait much longer for its seals than its parent does.
 const LEAF_MAY_TRAIL: Micros = 3 * SECOND;
 
 impl Node {
@@ -56,23 +54,35 @@ impl Node {
         if layout.is_large() && !is_losing_ground { 0 } else { self.strain.need() }
     }
 
-    /// What this branch tells the leader.
+    /// Puts this station's own row in its table, if one is due.
+    pub(super) fn refresh_row(&mut self) {
+        let parent = self.uplink.parent();
+        let queueing = parent.map_or(0, |parent| self.links.queueing(parent.station));
+        let row = Row {
+            station: self.me,
+            incarnation: self.incarnation(),
+            sequence: 0,
+            epoch: self.chain.books().mandate.epoch(),
+            round: self.chain.round(),
+            durable: self.checkpoints.durable_round(self.chain.layout()).unwrap_or_default(),
+            drained: self.is_over() && self.outbox.len() == 0,
+            sample: Sample { loop_s: self.cadence.loop_s(), ..self.sample },
+            queueing: queueing.clamp(0, SECOND) as u32,
+        };
+        self.table.keep_own(self.now, row);
+    }
+
+    /// What this branch tells the leader, apart from its rows.
     pub(super) fn report(&self) -> Report {
         let adopted = self.conduct.adopted(self.now).take(MAX_REPORTED);
         let mut report = Report {
-            reach: 1,
-            survey: Survey::of(Sample { loop_s: self.cadence.loop_s(), ..self.sample }),
+            rows: Vec::new(),
             deserted: self.uplink.deserted().map(|relay| (relay, self.me)).into_iter().collect(),
             adopted: adopted.map(|leaf| (leaf, self.me)).collect(),
             spoiled: self.conduct.has_seen_spoiled_sum(self.now),
             accused: self.conduct.accused(self.now).take(MAX_REPORTED).collect(),
             longest_wait: self.cadence.wait(),
             link_need: self.link_need(),
-            queueing: self
-                .uplink
-                .parent()
-                .map_or(0, |parent| self.links.queueing(parent.station).min(SECOND)),
-            waiting: self.outbox.len() > 0,
         };
         self.children.present(self.now).for_each(|(_, child)| report.merge(&child.report));
         if self.strain.is_choked(self.now) {
@@ -87,19 +97,14 @@ impl Node {
         if self.chain.roster().is_trusted(child) {
             return report;
         }
-        let alone = Report { reach: 1, ..Report::default() };
-        if report.survey.stations() > 1 {
+        let (rows, of_others): (Vec<_>, _) =
+            report.rows.into_iter().partition(|row| row.station == child);
+        if !of_others.is_empty() {
             // No offence: it may have been a relay until a seal that it has not seen yet.
             self.effects.reject(child, Rejection::Forbidden("a leaf that reports for others"));
-            return alone;
         }
-        Report {
-            survey: report.survey,
-            longest_wait: report.longest_wait.min(2 * self.cadence.wait() + LEAF_MAY_TRAIL),
-            link_need: report.link_need.min(LEAF_MAY_NEED),
-            waiting: report.waiting && !self.chain.is_quarantined(child),
-            ..alone
-        }
+        let longest_wait = report.longest_wait.min(2 * self.cadence.wait() + LEAF_MAY_TRAIL);
+        Report { rows, longest_wait, ..Report::default() }
     }
 
     pub(super) fn send_pulse(&mut self, peer: StationId, echo: Option<Micros>) {
@@ -129,7 +134,12 @@ impl Node {
         guest.note_ping(self.now, ping.sent_at);
         match (ping.as_child, &guest.child) {
             (Some((edge, report)), Some(child)) if child.edge == edge => {
-                let report = self.credible_part(peer, *report);
+                let mut report = self.credible_part(peer, *report);
+                for row in std::mem::take(&mut report.rows) {
+                    if row.station != self.me && self.chain.roster().get(row.station).is_some() {
+                        self.table.keep(self.now, row);
+                    }
+                }
                 if let Some(child) = self.children.get_mut(peer) {
                     child.report = report;
                 }
@@ -217,6 +227,7 @@ impl Node {
         }
         self.take_new_schedule(schedule);
         self.asked.clear();
+        self.table.resend(self.now);
         self.strain.gauge.forget_clock();
         self.cadence.forget_misses();
         if !trusted {
@@ -232,6 +243,7 @@ impl Node {
         self.plan =
             Plan::new(&self.genesis.settings, &books.roster, &books.council, &books.benched);
         self.uplink.set_choices(self.plan.choices(&books.roster, self.me));
+        self.table.replan(books);
         // They may have dialled before we knew that we are no relay.
         for guest in self.children.guests.keys().copied().collect::<Vec<_>>() {
             self.correct_roster(Link::In(guest));
@@ -270,7 +282,11 @@ impl Node {
         }
         let parent = self.uplink.parent();
         let due = parent.filter(|parent| self.links.ping_is_due(self.now, parent.station));
-        let as_child = due.map(|parent| (parent.station, (parent.edge, Box::new(self.report()))));
+        let as_child = due.map(|parent| {
+            self.refresh_row();
+            let report = Report { rows: self.table.take_unsent(), ..self.report() };
+            (parent.station, (parent.edge, Box::new(report)))
+        });
         self.links.advance(self.now, &mut self.effects, as_child);
         if let Some(parent) = due {
             self.send_census_inward(parent.station);

@@ -8,7 +8,7 @@ use relaywood_proto::{Round, UpdateId};
 use serde::Serialize;
 
 use super::records::NEVER;
-use super::{Check, Evidence, Outages};
+use super::{Check, Evidence, Outages, rounds};
 use crate::clock::{SECOND_US, seconds};
 use crate::scenario::Kind;
 use crate::stats::Spread;
@@ -22,6 +22,8 @@ const REPAIR_ROUND_TRIPS: f64 = 10.0;
 /// The delivery bound is `calm_s + per_repair_s × repairs on the way`.
 #[derive(Clone, Copy, Debug, Serialize)]
 pub struct Bound {
+    /// The length of a round, as the scenario gives reason to expect it.
+    pub round_s: f64,
     pub trip_s: f64,
     pub calm_s: f64,
     pub per_repair_s: f64,
@@ -73,14 +75,11 @@ impl Bound {
     /// the council adds two hops. A hop takes at most its delay and one round, since a round is long
     /// enough for the busiest link to carry its vectors. An update may miss one round for no fault.
     fn new(evidence: &Evidence) -> Bound {
-        let periods_us = evidence.records.seals().map(|seal| seal.period_us);
-        let round_s = f64::from(periods_us.max().unwrap_or(0)) / 1e6;
-        let rtt_s = evidence.scenario.stations.rtt_ms.into_iter().fold(0.0, f64::max) / 1e3;
-        let diameter = evidence.seen.watch.diameters.iter().copied().fold(0.0, f64::max);
+        let (round_s, rtt_s) = (rounds::expected_round_s(evidence), rounds::rtt_s(evidence));
         let sweep_s = f64::from(evidence.fragments) * round_s;
-        let trip_s = sweep_s + (diameter + 2.0) * (rtt_s / 2.0 + round_s);
-        let repair_s = DETECTION_S + REPAIR_ROUND_TRIPS * rtt_s;
-        Bound { trip_s, calm_s: 2.0 * trip_s + MACHINE_S, per_repair_s: repair_s + trip_s }
+        let trip_s = sweep_s + rounds::hops(evidence) * (rtt_s / 2.0 + round_s);
+        let per_repair_s = DETECTION_S + REPAIR_ROUND_TRIPS * rtt_s + trip_s;
+        Bound { round_s, trip_s, calm_s: 2.0 * trip_s + MACHINE_S, per_repair_s }
     }
 
     /// When an update is due everywhere, given the sorted moments at which repairs began.
@@ -100,7 +99,7 @@ impl Bound {
 
     /// The spells for which the bound does not hold a station: its outages, its slow links and the
     /// lack of a quorum. Each is followed by as long again, and one bound, for catching up.
-    fn excuses(&self, evidence: &Evidence, outages: &Outages) -> Outages {
+    pub(super) fn excuses(&self, evidence: &Evidence, outages: &Outages) -> Outages {
         let mut excuses = outages.clone();
         for episode in evidence.seen.episodes.iter().filter(|e| e.fault.kind == Kind::SlowLink) {
             episode.targets.iter().for_each(|station| excuses.0[*station].push(episode.span_us()));

@@ -14,6 +14,7 @@ mod outages;
 mod quarantine;
 mod records;
 mod repair;
+mod rounds;
 mod staleness;
 #[cfg(test)]
 mod tests;
@@ -23,6 +24,7 @@ use serde::Serialize;
 
 use crate::run::Observed;
 use crate::scenario::Scenario;
+pub use bystanders::UpdateRate;
 pub use delivery::Bound;
 pub use exactly_once::Updates;
 use outages::Outages;
@@ -39,7 +41,10 @@ const MAX_EXAMPLES: usize = 10;
 /// All that the checkers see.
 pub struct Evidence<'a> {
     pub scenario: &'a Scenario,
+    pub parameters: usize,
     pub fragments: u32,
+    /// What the drawn links leave for one edge of the tree, as it was planned at the founding.
+    pub bottleneck_mbit: f64,
     pub norm_bound: f32,
     pub roster: &'a Roster,
     pub founding_council: &'a [StationId],
@@ -91,6 +96,7 @@ pub struct Audit {
     pub repair_ms: Spread,
     pub rounds_per_s: RoundPace,
     pub bystander_step_rate: f64,
+    pub bystander_update_rate: UpdateRate,
     pub max_move: f32,
     pub rejected_messages: u64,
     pub quarantines: Vec<Quarantine>,
@@ -109,7 +115,9 @@ impl Audit {
         let (delivery_bound, delivery) = delivery::check(evidence, &outages);
         let (refusals, staleness) = staleness::check(evidence);
         let (max_move, norm_bound) = norm_bound::check(evidence);
-        let (bystander_step_rate, bystanders) = bystanders::check(evidence);
+        let excuses = delivery_bound.excuses(evidence, &outages);
+        let (bystander_step_rate, bystander_update_rate, bystanders) =
+            bystanders::check(evidence, &delivery_bound, &excuses);
         let (quarantines, quarantine) = quarantine::check(evidence);
         let faults = repair::effects(evidence, &outages);
         let rejected = evidence.records.stations.iter().flat_map(|record| record.rejected.values());
@@ -121,6 +129,7 @@ impl Audit {
             repair_ms: faults.iter().filter_map(|effect| effect.repair_ms).collect(),
             rounds_per_s: repair::round_pace(evidence),
             bystander_step_rate,
+            bystander_update_rate,
             max_move,
             rejected_messages: rejected.sum(),
             quarantines,

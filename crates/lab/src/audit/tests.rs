@@ -83,11 +83,14 @@ fn sound_run() -> Run {
 
 impl Run {
     fn audit(&self) -> Audit {
-        let text = format!("duration_s = 30\n[stations]\ncount = {STATIONS}");
+        let text =
+            format!("duration_s = 30\n[stations]\ncount = {STATIONS}\nsteps_per_s = [10, 10]");
         let lines = |station: usize| Ok(self.lines[station].iter().cloned().map(Ok));
         Audit::of(&Evidence {
             scenario: &Scenario::parse(&text, &[]).unwrap(),
+            parameters: 1,
             fragments: 1,
+            bottleneck_mbit: 20.0,
             norm_bound: 1.0,
             roster: &Default::default(),
             founding_council: &[0, 1, 2].map(StationId),
@@ -146,6 +149,20 @@ impl Run {
             erased_us: Vec::new(),
         });
         self.seen.episodes.last_mut().unwrap()
+    }
+
+    /// From `from_s` on, rounds take `times` as long, and say so. The run ends at the same time.
+    fn slow_down(&mut self, from_s: u64, times: u64) {
+        let (from_us, first) = (GO_US + from_s * 1000 * MS, 10 * from_s);
+        for lines in &mut self.lines {
+            lines.truncate(4 * (first + (ROUNDS - first) / times) as usize);
+            for line in lines.iter_mut().filter(|line| line.at_us > from_us) {
+                line.at_us = from_us + times * (line.at_us - from_us);
+                if let Fact::Applied(seal) = &mut line.fact {
+                    seal.period_us *= times as u32;
+                }
+            }
+        }
     }
 
     /// Station 2 accepts one more update, 5.5 s in, and no seal names it.
@@ -248,6 +265,31 @@ fn a_late_station_breaks_the_bound_unless_it_was_struck() {
     run.strike(Kind::Pause, 2, 10, 20);
     assert!(run.audit().passed());
     assert_eq!(run.audit().delivery_ms.max, 50.0);
+}
+
+#[test]
+fn a_long_round_does_not_loosen_the_delivery_bound() {
+    let mut run = sound_run();
+    run.starve(10, 20);
+    run.reseal(200, |seal| seal.period_us = 5_000_000);
+    assert_eq!(run.broken(), ["delivery"]);
+}
+
+#[test]
+fn bystanders_that_step_on_while_fewer_updates_are_sealed_have_been_slowed() {
+    let mut run = sound_run();
+    (run.seen.watch.bystanders.taken, run.seen.watch.bystanders.allowed) = (1000.0, 1000.0);
+    run.strike(Kind::SlowLink, 2, 10, 30);
+    assert!(run.audit().passed());
+    run.slow_down(10, 2);
+    assert_eq!(run.broken(), ["bystanders"]);
+}
+
+#[test]
+fn a_protocol_that_is_slow_with_no_fault_is_caught() {
+    let mut run = sound_run();
+    run.slow_down(0, 4);
+    assert_eq!(run.broken(), ["bystanders"]);
 }
 
 #[test]

@@ -166,7 +166,11 @@ impl Report {
                 audit.delivery_bound.calm_s,
                 audit.delivery_bound.per_repair_s
             ),
-            "bystanders" => format!("{:.1}% of their speed", 100.0 * audit.bystander_step_rate),
+            "bystanders" => format!(
+                "{:.1}% of their steps; sealed {}",
+                100.0 * audit.bystander_step_rate,
+                audit.bystander_update_rate
+            ),
             "staleness" => {
                 format!("{} down-weighted, {} refused", updates.down_weighted, updates.refused)
             }

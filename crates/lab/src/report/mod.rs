@@ -10,7 +10,7 @@ use std::fs;
 
 use anyhow::{Context, Result};
 use rayon::prelude::*;
-use relaywood_proto::{Digest, Layout, StationId};
+use relaywood_proto::{Digest, Layout, Plan, StationId};
 use serde::Serialize;
 
 use crate::audit::{Audit, Evidence, Records};
@@ -101,9 +101,13 @@ impl Report {
         let baseline_accuracy = baseline.as_ref().map(|baseline| baseline.accuracy).or(given);
         let (fragments, norm_bound) =
             (genesis.settings.layout.fragments, genesis.settings.norm_bound);
+        let plan =
+            Plan::new(&genesis.settings, &genesis.roster, &genesis.council, &BTreeSet::new());
         let audit = Audit::of(&Evidence {
             scenario,
+            parameters: genesis.settings.layout.parameters,
             fragments,
+            bottleneck_mbit: plan.bottleneck_mbit().into(),
             norm_bound,
             roster: &genesis.roster,
             founding_council: &genesis.council,

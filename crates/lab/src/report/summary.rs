@@ -58,6 +58,7 @@ impl Report {
                 100.0 * audit.bystander_step_rate
             )?;
         }
+        writeln!(f, "sealed     {}", audit.bystander_update_rate)?;
         if audit.rejected_messages > 0 || !audit.quarantines.is_empty() {
             let stations = BTreeSet::from_iter(audit.quarantines.iter().map(|spell| spell.station));
             writeln!(

@@ -220,3 +220,20 @@ fn a_census_is_not_called_complete_while_the_station_itself_would_seem_silent() 
     assert!(node.watch());
     assert_ne!(node.sighting(SPONSOR).condition, Condition::Silent);
 }
+
+#[test]
+fn a_leaf_cannot_have_parcel_after_parcel_decoded_for_one_round() {
+    let mut bench = Bench::new();
+    for sequence in 0..50 {
+        // Only decoding it can show that the checksum is wrong.
+        bench.say(Message::Parcel(Parcel {
+            edge: EDGE,
+            sent_at: bench.now,
+            round: bench.next_round().0,
+            manifest: [Entry { id: id(1, sequence), verdict: Verdict::Full }].into(),
+            checksum: 1,
+            sum: Vector::zeros(LEN).pack(),
+        }));
+    }
+    assert_eq!(bench.rejected, 2);
+}

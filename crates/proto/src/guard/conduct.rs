@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::scrutiny::{Offer, Scrutiny};
-use crate::{Link, Micros, SECOND, StationId};
+use crate::{Link, Micros, Round, SECOND, StationId};
 
 /// This many offences, each soon after the last, make an accusation.
 const STRIKES: u32 = 3;
@@ -18,6 +18,9 @@ const NEWS: Micros = SECOND;
 /// pings a second and a parcel a round, and a pause here can make some hundreds arrive at once.
 const MESSAGE_COST: Micros = SECOND / 100;
 const BURST: Micros = 1024 * MESSAGE_COST;
+
+/// A leaf sends one parcel for a round, and may send it again after losing its connection.
+const PARCELS_PER_ROUND: u32 = 2;
 
 /// Something that a neighbour has this station do.
 #[derive(Clone, Copy)]
@@ -38,6 +41,8 @@ struct Neighbour {
     forgiven_at: Micros,
     /// When its requests so far will have been paid for.
     paid_at: Option<Micros>,
+    /// How many of its parcels have been decoded for each open round.
+    decoded: BTreeMap<Round, u32>,
     scrutiny: Scrutiny,
 }
 
@@ -113,6 +118,16 @@ impl Conduct {
 
     pub fn has_seen_spoiled_sum(&self, now: Micros) -> bool {
         self.spoiled_at.is_some_and(|at| now - at < NEWS)
+    }
+
+    /// Whether to decode a leaf's parcel for `round`, when `sealed` is the newest seal. A parcel of a
+    /// few bytes can stand for a whole fragment, so neither its size nor its link limits that work.
+    pub fn may_decode(&mut self, leaf: StationId, round: Round, sealed: Round) -> bool {
+        let decoded = &mut self.neighbours.entry(leaf).or_default().decoded;
+        decoded.retain(|round, _| *round > sealed);
+        let count = decoded.entry(round).or_default();
+        *count = count.saturating_add(1);
+        *count <= PARCELS_PER_ROUND
     }
 
     /// Charges for a request, unless the neighbour has asked for too much already.

@@ -65,13 +65,17 @@ impl Node {
         let takes = !proposed && self.chain.may_take(self.me, peer);
         let Some(terms) = self.chain.terms(round).filter(|_| takes) else { return Ok(false) };
         self.check_names(peer, &parcel)?;
+        let is_trusted = self.chain.roster().is_trusted(peer);
+        if !is_trusted && !self.conduct.may_decode(peer, round, self.chain.round()) {
+            return Ok(false);
+        }
         let sum = self.unpack_sum(&parcel)?;
         self.check_sum(&sum, &terms)?;
 
         let has_room = |at: usize| self.chain.has_room_for(manifest[at].id, &manifest[..at]);
         // After a restart we have forgotten which of a leaf's updates we took, as it has its offers.
-        let may_take = self.chain.roster().is_trusted(peer)
-            || self.fence.is_passed(&self.chain) && (0..manifest.len()).all(has_room);
+        let may_take =
+            is_trusted || self.fence.is_passed(&self.chain) && (0..manifest.len()).all(has_room);
         Ok(may_take && !self.is_barred(peer) && self.hold_within_budget(peer, (round, &terms), sum))
     }
 

@@ -80,7 +80,8 @@ impl Command {
         match self {
             Command::Enrol(Enrol { folder, name, region, address, listen, monitor, link_mbit }) => {
                 let card = Card { name, key: [0; 32], region, address, link_mbit };
-                let card = Folder::enrol(&folder, card, &Local { listen, monitor })?;
+                let local = Local { listen, monitor, ..Local::default() };
+                let card = Folder::enrol(&folder, card, &local)?;
                 println!("Send {} to the operator. It holds nothing secret.", card.display());
             }
             Command::Join { folder, invitation } => {

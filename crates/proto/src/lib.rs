@@ -27,6 +27,7 @@ mod checkpoint;
 mod children;
 mod coder;
 mod council;
+mod decoding;
 mod effects;
 mod genesis;
 mod guard;
@@ -65,6 +66,7 @@ pub use census::{
 pub use chain::{Books, Chain, Mark};
 pub use checkpoint::{saved_chain, saved_params};
 pub use council::CouncilMessage;
+pub use decoding::Decoder;
 pub use genesis::{Genesis, Lockstep, Relaying, Settings, first_params};
 pub use guard::Sponsors;
 pub use halt::{Halt, STATE_VERSION};

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use strum::EnumDiscriminants;
 
 use crate::council::CouncilMessage;
 use crate::{
@@ -33,7 +34,8 @@ pub enum Lane {
 }
 
 /// A message between two stations.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, EnumDiscriminants)]
+#[strum_discriminants(name(Kind), vis(pub(crate)), derive(Deserialize))]
 pub enum Message {
     /// From the station that dialled: are you there?
     Ping(Ping),
@@ -230,7 +232,7 @@ impl Message {
         crate::encode(self)
     }
 
-    /// Reverses [`encode`](Self::encode).
+    /// Reverses [`encode`](Self::encode). Bytes from a neighbour go through a [`Decoder`](crate::Decoder).
     pub fn decode(bytes: &[u8]) -> Result<Message, Rejection> {
         match postcard::take_from_bytes(bytes) {
             Ok((message, [])) => Ok(message),

@@ -29,6 +29,8 @@ pub struct Config {
     pub listen: Option<String>,
     /// Whether to serve the live page, the metrics and the health check.
     pub monitor: Monitoring,
+    /// More names under which the monitor answers, besides those in the station's addresses.
+    pub monitor_hosts: Vec<String>,
     /// What carries the bytes.
     pub transport: Arc<dyn Transport>,
     /// Intercepts every message that is sent. Only the lab sets it.
@@ -58,6 +60,7 @@ impl Config {
             excerpt: None,
             listen: None,
             monitor: Monitoring::Off,
+            monitor_hosts: Vec::new(),
             transport: Arc::new(Tcp),
             tap: None,
             record_vectors: false,

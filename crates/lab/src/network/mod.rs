@@ -6,7 +6,7 @@ mod addresses;
 mod stream;
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -80,13 +80,13 @@ struct ShapedListener {
 }
 
 impl Listener for ShapedListener {
-    fn accept(&mut self) -> Pending<'_, Box<dyn Stream>> {
+    fn accept(&mut self) -> Pending<'_, (Box<dyn Stream>, IpAddr)> {
         Box::pin(async {
             loop {
                 let (socket, from) = self.listener.accept().await?;
                 let peer = self.network.addresses.station_at(from.ip());
                 if let Some(route) = peer.and_then(|peer| self.network.route(peer)) {
-                    return shaped(socket, route);
+                    return Ok((shaped(socket, route)?, from.ip()));
                 }
             }
         })
@@ -129,7 +129,7 @@ mod tests {
         assert!(first.max(second) > Duration::from_millis(220), "{first:?} {second:?}");
         for _ in 0..2 {
             let mut received = Vec::new();
-            listener.accept().await.unwrap().read_to_end(&mut received).await.unwrap();
+            listener.accept().await.unwrap().0.read_to_end(&mut received).await.unwrap();
             assert_eq!(received, bytes);
         }
         assert!(start.elapsed() > Duration::from_millis(260));
@@ -140,7 +140,7 @@ mod tests {
         let (stations, _lease) = network(&[100.0, 100.0]);
         let mut listener = stations[0].listen("").unwrap();
         let mut near = stations[1].connect(0).await.unwrap();
-        let mut far = listener.accept().await.unwrap();
+        let mut far = listener.accept().await.unwrap().0;
         near.write_all(b"in flight").await.unwrap();
         near.flush().await.unwrap();
         let side = &stations[1].panel.rows()[1].side;

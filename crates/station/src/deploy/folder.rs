@@ -26,6 +26,8 @@ pub struct Local {
     pub listen: Option<String>,
     /// Where to serve the monitor, or `off`. The default is on loopback.
     pub monitor: Option<String>,
+    /// More names by which viewers know this machine. The monitor refuses any that it does not know.
+    pub monitor_hosts: Option<Vec<String>>,
 }
 
 /// What [`Folder::export`] wrote.
@@ -134,6 +136,7 @@ impl Folder {
         config.excerpt.clone_from(&self.invitation.excerpt);
         let card = Card::load(&self.path.join("card.toml"))?;
         config.listen = local.listen.or(card.address.as_deref().map(on_all_addresses));
+        config.monitor_hosts = local.monitor_hosts.unwrap_or_default();
         config.monitor = match local.monitor {
             None => Monitoring::Loopback,
             Some(word) if word == "off" => Monitoring::Off,

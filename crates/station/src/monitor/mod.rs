@@ -5,6 +5,7 @@
 //! figures out.
 
 mod health;
+mod hosts;
 mod log;
 mod metrics;
 mod overview;
@@ -22,6 +23,7 @@ use parking_lot::Mutex;
 use relaywood_proto::{Event, Genesis, Incarnation, MS, Micros, SECOND, StationId};
 use tokio::sync::oneshot;
 
+use self::hosts::Hosts;
 pub(crate) use self::log::Logger;
 pub use self::log::{LevelFilter, log_to_stderr};
 use self::metrics::Meters;
@@ -53,6 +55,7 @@ struct Sources {
     me: StationId,
     genesis: Arc<Genesis>,
     shared: Arc<Shared>,
+    hosts: Hosts,
     meters: Meters,
     refusals: Mutex<RecentRefusals>,
     latest_overview: Mutex<Option<(Instant, Bytes)>>,
@@ -85,6 +88,7 @@ impl Monitor {
             me,
             genesis: config.genesis.clone(),
             shared: shared.clone(),
+            hosts: Hosts::new(config, me),
             meters: Meters::new(config.genesis.settings.layout.fragments),
             refusals: Mutex::default(),
             latest_overview: Mutex::default(),

@@ -7,23 +7,28 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use http_body_util::Full;
-use hyper::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE};
+use hyper::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, HOST};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::{Method, Request, Response, StatusCode};
 use hyper_util::rt::TokioIo;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::oneshot;
+use tokio::task::yield_now;
 use tokio::time::{sleep, timeout};
 
 use super::Sources;
 use crate::Result;
+use crate::net::Lobby;
 
 /// The overview is made at most this often, however many are looking.
 const FRESH_FOR: Duration = Duration::from_millis(400);
-/// Viewers share the process's file descriptors with the station, and must never use them up.
+/// Viewers share the process's file descriptors with the station, and must never use them up. This many
+/// may be silent, and as many again may have begun a request.
 const MAX_CONNECTIONS: usize = 64;
 const MAX_CONNECTION_TIME: Duration = Duration::from_secs(10);
+const UNKNOWN_HOST: &str =
+    "this station does not go by that name: use its address, or add the name to `monitor_hosts`\n";
 const TEXT: &str = "text/plain; charset=utf-8";
 
 /// The page: path, content type and text.
@@ -51,25 +56,35 @@ pub(super) fn serve(
 }
 
 async fn accept_connections(listener: TcpListener, sources: Arc<Sources>) {
-    let permits = Arc::new(Semaphore::new(MAX_CONNECTIONS));
-    while let Ok(permit) = permits.clone().acquire_owned().await {
-        let Ok((stream, _)) = listener.accept().await else {
+    let lobbies = Arc::new([(); 2].map(|()| Lobby::new(MAX_CONNECTIONS)));
+    loop {
+        let Ok((stream, from)) = listener.accept().await else {
             sleep(Duration::from_millis(100)).await;
             continue;
         };
-        let connection = timeout(MAX_CONNECTION_TIME, serve_connection(stream, sources.clone()));
-        tokio::spawn(async move { drop((connection.await, permit)) });
+        let (lobbies, sources) = (lobbies.clone(), sources.clone());
+        tokio::spawn(timeout(MAX_CONNECTION_TIME, async move {
+            let [silent, asking] = &*lobbies;
+            silent.host(from.ip(), stream.readable()).await?;
+            asking.host(from.ip(), serve_connection(stream, sources)).await
+        }));
+        yield_now().await;
     }
 }
 
-async fn serve_connection(stream: TcpStream, sources: Arc<Sources>) -> hyper::Result<()> {
+async fn serve_connection(stream: TcpStream, sources: Arc<Sources>) -> io::Result<()> {
     let service =
         service_fn(|request| std::future::ready(Ok::<_, Infallible>(sources.answer(&request))));
-    http1::Builder::new().keep_alive(false).serve_connection(TokioIo::new(stream), service).await
+    let mut http = http1::Builder::new();
+    let connection = http.keep_alive(false).serve_connection(TokioIo::new(stream), service);
+    connection.await.map_err(io::Error::other)
 }
 
 impl Sources {
     fn answer<Body>(&self, request: &Request<Body>) -> Response<Full<Bytes>> {
+        if !request.headers().get_all(HOST).iter().all(|host| self.hosts.allow(host.as_bytes())) {
+            return respond(StatusCode::MISDIRECTED_REQUEST, TEXT, UNKNOWN_HOST);
+        }
         if !matches!(*request.method(), Method::GET | Method::HEAD) {
             return respond(StatusCode::METHOD_NOT_ALLOWED, TEXT, "the monitor is read-only\n");
         }

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use relaywood_proto::{Link, Message, Rejection};
+use relaywood_proto::{Decoder, Link, Message, Rejection};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
-use tokio::sync::{Notify, mpsc};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
 
 use super::Input;
 use super::greeting::{self, Answer, MAX_GREETING_LEN};
@@ -23,7 +23,8 @@ const MIN_BATCH_LEN: usize = 1300;
 pub enum ConnectionEvent {
     /// A dial has got through.
     Connected,
-    Message(Box<Message>),
+    /// A message, and its share of what the connection may have waiting.
+    Message(Box<Message>, OwnedSemaphorePermit),
     Malformed(Rejection),
     /// A bulk message has left the process.
     Sent,
@@ -44,7 +45,7 @@ pub struct Connection {
     pub serial: u64,
     pub queue: Arc<Queue>,
     pub inputs: mpsc::Sender<Input>,
-    pub max_message_len: usize,
+    pub decoder: Decoder,
     /// The most that is written at a time, and so the most that a control message waits behind.
     pub batch_len: usize,
 }
@@ -72,15 +73,23 @@ impl Connection {
             let answer: Answer = greeting::receive(input, MAX_GREETING_LEN).await?;
             answer.map_err(|reason| io::Error::new(io::ErrorKind::PermissionDenied, reason))?;
         }
-        let mut assembler = Assembler::new(self.max_message_len);
+        // However many messages a connection has waiting for the node, they add up to one longest one.
+        let max_len = self.decoder.max_len();
+        let (mut assembler, room) = (Assembler::new(max_len), Arc::new(Semaphore::new(max_len)));
         loop {
-            let event = match assembler.next(input).await?.map(|bytes| Message::decode(&bytes)) {
-                Ok(Ok(message)) => ConnectionEvent::Message(Box::new(message)),
-                Ok(Err(rejection)) => ConnectionEvent::Malformed(rejection),
+            let bytes = match assembler.next(input).await? {
+                Ok(bytes) => bytes,
                 Err(rejection) => {
                     self.report(ConnectionEvent::Malformed(rejection)).await;
                     return Err(io::Error::other(rejection));
                 }
+            };
+            let share = room.clone().acquire_many_owned(bytes.len() as u32).await;
+            let event = match self.decoder.decode(&{ bytes }) {
+                Ok(message) => {
+                    ConnectionEvent::Message(Box::new(message), share.map_err(io::Error::other)?)
+                }
+                Err(rejection) => ConnectionEvent::Malformed(rejection),
             };
             self.report(event).await;
         }

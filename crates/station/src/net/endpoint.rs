@@ -1,29 +1,46 @@
 //! Opening connections: dialling out, and letting callers in.
 
-use std::collections::VecDeque;
 use std::io;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use relaywood_proto::{Digest, PublicKey, StationId};
-use tokio::io::AsyncWriteExt;
+use rustix::process::{Resource, getrlimit};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::mpsc;
-use tokio::task::JoinHandle;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::task::yield_now;
+use tokio::time::{sleep, timeout};
 
 use super::greeting::{self, Answer, Caller, Hello, MAX_GREETING_LEN};
-use super::tls::{Tls, TlsConnection};
+use super::tls::{Opening, Tls, TlsConnection};
 use super::transport::{Listener, Stream, Transport};
-use super::{Input, operator};
+use super::{Input, Lobby, operator};
 use crate::error::remedy;
 use crate::shared::Shared;
 
 /// Long enough for any honest handshake. The node gives up sooner when it has a better choice.
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(20);
-const MAX_HANDSHAKES: usize = 256;
-/// With every place taken, a handshake older than this is dropped, so that callers who never finish
-/// theirs cannot keep the others out.
-const CROWDED_HANDSHAKE_LIMIT: Duration = Duration::from_secs(2);
+/// The most callers at each stage of a handshake. In a repair, a whole roster may dial at once.
+const MAX_PLACES: u64 = 1024;
+/// The most that is read from a caller who has had our last word.
+const MAX_UNREAD_LEN: u64 = 1 << 20;
+
+/// Each stage has places of its own, so callers who say little or nothing cannot push out those who
+/// have got further, even from the same address.
+struct Lobbies {
+    opening: Lobby,
+    proving: Lobby,
+}
+
+impl Lobbies {
+    /// Strangers never get more than half of the process's file descriptors.
+    fn new() -> Lobbies {
+        let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let places = (descriptors / 4).min(MAX_PLACES) as usize;
+        Lobbies { opening: Lobby::new(places), proving: Lobby::new(places) }
+    }
+}
 
 /// What it takes to open a connection.
 pub struct Endpoint {
@@ -51,46 +68,61 @@ impl Endpoint {
         timeout(HANDSHAKE_LIMIT, handshake).await?
     }
 
-    /// Takes connections for as long as the station runs.
+    /// Takes connections for as long as the station runs. It never waits for a caller.
     pub async fn serve(self: Arc<Self>, mut listener: Box<dyn Listener>) {
-        let mut handshakes: VecDeque<(Instant, JoinHandle<_>)> = VecDeque::new();
+        let lobbies = Arc::new(Lobbies::new());
         loop {
             match listener.accept().await {
-                Ok(stream) => {
-                    let handshake = timeout(HANDSHAKE_LIMIT, self.clone().admit(stream));
-                    handshakes.push_back((Instant::now(), tokio::spawn(handshake)));
+                Ok((stream, from)) => {
+                    let caller = self.clone().admit(lobbies.clone(), stream, from);
+                    tokio::spawn(timeout(HANDSHAKE_LIMIT, caller));
+                    // Those who are here already get their turn before the next can evict them.
+                    yield_now().await;
                 }
                 Err(error) => {
                     tracing::warn!("cannot take a connection: {error}{}", remedy(&error));
                     sleep(Duration::from_millis(200)).await;
                 }
             }
-            handshakes.retain(|(_, task)| !task.is_finished());
-            if handshakes.len() >= MAX_HANDSHAKES
-                && let Some((began, mut oldest)) = handshakes.pop_front()
-                && timeout_at(began + CROWDED_HANDSHAKE_LIMIT, &mut oldest).await.is_err()
-            {
-                oldest.abort();
+        }
+    }
+
+    async fn admit(
+        self: Arc<Self>,
+        lobbies: Arc<Lobbies>,
+        stream: Box<dyn Stream>,
+        from: IpAddr,
+    ) -> io::Result<()> {
+        let opening = lobbies.opening.host(from, self.tls.await_opening(stream)).await?;
+        match lobbies.proving.host(from, self.identify(opening)).await? {
+            (Caller::Station(peer), stream) => {
+                self.inputs.send(Input::Caller(peer, Box::new(stream))).await.ok();
+                Ok(())
+            }
+            (Caller::Operator, mut stream) => {
+                operator::serve(&mut stream, &self.shared).await?;
+                close(stream).await
             }
         }
     }
 
-    async fn admit(self: Arc<Self>, stream: Box<dyn Stream>) -> io::Result<()> {
-        let (mut stream, key) = self.tls.accept(stream).await?;
+    /// Finds out who is calling, and tells them whether they are welcome.
+    async fn identify(&self, opening: Opening) -> io::Result<(Caller, TlsConnection)> {
+        let (mut stream, key) = self.tls.accept(opening).await?;
         let hello: Hello = greeting::receive(&mut stream, MAX_GREETING_LEN).await?;
         let admitted = hello.admit(&key, self.run, self.shared.node.lock().chain().books());
         let answer: Answer = admitted.clone().map(drop);
         greeting::send(&mut stream, &answer).await?;
         match admitted {
-            Ok(Caller::Station(peer)) => {
-                self.inputs.send(Input::Caller(peer, Box::new(stream))).await.ok();
-                return Ok(());
-            }
-            Ok(Caller::Operator) => operator::serve(&mut stream, &self.shared).await?,
-            Err(_) => {}
+            Ok(caller) => Ok((caller, stream)),
+            Err(reason) => close(stream).await.and(Err(io::Error::other(reason))),
         }
-        // To close with bytes unread would reset the connection, and the caller might lose our answer.
-        stream.shutdown().await?;
-        tokio::io::copy(&mut stream, &mut tokio::io::sink()).await.map(drop)
     }
+}
+
+/// To close with bytes unread would reset the connection, and the caller might lose our answer.
+async fn close(mut stream: TlsConnection) -> io::Result<()> {
+    stream.shutdown().await?;
+    let mut unread = stream.take(MAX_UNREAD_LEN);
+    tokio::io::copy(&mut unread, &mut tokio::io::sink()).await.map(drop)
 }

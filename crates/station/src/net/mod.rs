@@ -4,6 +4,7 @@ mod connection;
 mod endpoint;
 mod greeting;
 mod lanes;
+mod lobby;
 mod operator;
 #[cfg(test)]
 mod tests;
@@ -14,7 +15,7 @@ use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
 
-use relaywood_proto::{Chain, Lane, Link, Message, Micros, Node, Roster, StationId};
+use relaywood_proto::{Chain, Decoder, Lane, Link, Message, Micros, Node, Roster, StationId};
 use tokio::task::AbortHandle;
 
 use self::connection::{Connection, ConnectionEvent, Queue};
@@ -22,6 +23,7 @@ pub(crate) use self::endpoint::Endpoint;
 #[cfg(fuzzing)]
 pub(crate) use self::lanes::Assembler;
 pub use self::lanes::Outgoing;
+pub(crate) use self::lobby::Lobby;
 pub(crate) use self::operator::{Reply, Request, ask};
 pub(crate) use self::tls::Tls;
 use self::tls::TlsConnection;
@@ -52,7 +54,7 @@ impl Input {
     /// on the wire.
     pub fn may_overtake(&self) -> bool {
         match self {
-            Input::Connection { event: ConnectionEvent::Message(message), .. } => {
+            Input::Connection { event: ConnectionEvent::Message(message, _), .. } => {
                 message.lane() == Lane::Control
             }
             Input::Connection { event, .. } => {
@@ -125,10 +127,7 @@ impl Network {
             serial,
             queue: queue.clone(),
             inputs: self.endpoint.inputs.clone(),
-            max_message_len: match roster.is_trusted(link.peer()) {
-                true => Message::max_len(chain.layout(), roster.0.len()),
-                false => Message::max_leaf_len(chain.layout()),
-            },
+            decoder: Decoder::new(chain, link),
             // About 4 ms of the slower link, and no more than one TLS record unless vectors are long.
             batch_len: ((4.0 * bytes_per_ms) as usize).clamp(4_000, longest_batch),
         };
@@ -179,7 +178,7 @@ impl Network {
         }
         match event {
             ConnectionEvent::Connected => node.handle_connected(now, link),
-            ConnectionEvent::Message(message) => node.handle_message(now, link, *message),
+            ConnectionEvent::Message(message, _share) => node.handle_message(now, link, *message),
             ConnectionEvent::Malformed(rejection) => node.handle_malformed(now, link, rejection),
             ConnectionEvent::Sent => node.handle_sent(now, link),
             ConnectionEvent::Closed(error) => {

@@ -12,15 +12,15 @@ use rustls::client::AlwaysResolvesClientRawPublicKeys;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::crypto::{WebPkiSupportedAlgorithms, ring, verify_tls13_signature_with_raw_key};
 use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, UnixTime};
-use rustls::server::AlwaysResolvesServerRawPublicKeys;
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
+use rustls::server::{Acceptor, AlwaysResolvesServerRawPublicKeys};
 use rustls::sign::CertifiedKey;
 use rustls::{
     ClientConfig, DigitallySignedStruct, DistinguishedName, PeerIncompatible, ServerConfig,
     SignatureScheme,
 };
 use tokio::io::BufReader;
-use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+use tokio_rustls::{LazyConfigAcceptor, StartHandshake, TlsConnector, TlsStream};
 
 use super::transport::{Counted, Stream, Traffic};
 use crate::Identity;
@@ -33,10 +33,13 @@ const READ_BUFFER_LEN: usize = 32 << 10;
 /// An encrypted connection.
 pub type TlsConnection = TlsStream<BufReader<Counted>>;
 
+/// A connection that we took, whose caller has sent the whole of TLS's first message.
+pub type Opening = StartHandshake<BufReader<Counted>>;
+
 /// A station's side of every handshake.
 pub struct Tls {
     connector: TlsConnector,
-    acceptor: TlsAcceptor,
+    server: Arc<ServerConfig>,
     traffic: Arc<Traffic>,
 }
 
@@ -67,7 +70,7 @@ impl Tls {
             .with_client_cert_verifier(verifier)
             .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(key)));
         server.send_tls13_tickets = 0;
-        Tls { connector: Arc::new(client).into(), acceptor: Arc::new(server).into(), traffic }
+        Tls { connector: Arc::new(client).into(), server: Arc::new(server), traffic }
     }
 
     /// Secures a connection that we dialled, if the far end holds `key`.
@@ -87,9 +90,14 @@ impl Tls {
         }
     }
 
+    /// Waits for a caller's first message. Until that is whole, the caller costs us no cryptography.
+    pub async fn await_opening(&self, stream: Box<dyn Stream>) -> io::Result<Opening> {
+        LazyConfigAcceptor::new(Acceptor::default(), self.wrap(stream)).await
+    }
+
     /// Secures a connection that we took, and gives the key that the far end holds.
-    pub async fn accept(&self, stream: Box<dyn Stream>) -> io::Result<(TlsConnection, PublicKey)> {
-        with_peer_key(self.acceptor.accept(self.wrap(stream)).await?.into())
+    pub async fn accept(&self, opening: Opening) -> io::Result<(TlsConnection, PublicKey)> {
+        with_peer_key(opening.into_stream(self.server.clone()).await?.into())
     }
 
     fn wrap(&self, stream: Box<dyn Stream>) -> BufReader<Counted> {

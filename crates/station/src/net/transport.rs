@@ -1,7 +1,7 @@
 //! The bytes beneath TLS.
 
 use std::io;
-use std::net::ToSocketAddrs;
+use std::net::{IpAddr, ToSocketAddrs};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -32,8 +32,8 @@ pub trait Transport: Send + Sync {
 
 /// A source of incoming connections.
 pub trait Listener: Send {
-    /// The next connection.
-    fn accept(&mut self) -> Pending<'_, Box<dyn Stream>>;
+    /// The next connection, and where it comes from. An error is the listener's, never one caller's.
+    fn accept(&mut self) -> Pending<'_, (Box<dyn Stream>, IpAddr)>;
 }
 
 /// TCP, set up for short queues.
@@ -55,8 +55,19 @@ impl Transport for Tcp {
 }
 
 impl Listener for TcpListener {
-    fn accept(&mut self) -> Pending<'_, Box<dyn Stream>> {
-        Box::pin(async { with_short_queues(TcpListener::accept(self).await?.0) })
+    fn accept(&mut self) -> Pending<'_, (Box<dyn Stream>, IpAddr)> {
+        Box::pin(async {
+            loop {
+                // A caller can hang up before it is accepted, or before its socket is set up.
+                let (stream, from) = match TcpListener::accept(self).await {
+                    Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => continue,
+                    accepted => accepted?,
+                };
+                if let Ok(stream) = with_short_queues(stream) {
+                    return Ok((stream, from.ip()));
+                }
+            }
+        })
     }
 }
 

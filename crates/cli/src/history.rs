@@ -22,14 +22,20 @@ impl History {
         let record = self.folder.join("record");
         ensure!(record.is_dir(), "no station has run in {}", self.folder.display());
         let (mut station, mut damaged) = (StationId(0), false);
+        let reader = Reader::open(&record)?;
+        if reader.lacks_its_beginning() {
+            eprintln!("warning: the oldest files of this record have been deleted or moved");
+        }
         with_stdout(|out| {
-            for line in Reader::open(&record)? {
+            for line in reader {
                 let Ok(line) = line.inspect_err(|error| eprintln!("warning: {error}")) else {
                     damaged = true;
                     continue;
                 };
                 // Every file begins with one of these.
-                if let Fact::Start { station: id, .. } = line.fact {
+                if let Fact::Start { station: id, .. } | Fact::Continued { station: id, .. } =
+                    line.fact
+                {
                     station = id;
                 }
                 writeln!(out, "{}", line.to_json(station))?;

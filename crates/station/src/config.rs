@@ -6,6 +6,7 @@ use std::sync::Arc;
 use relaywood_proto::{Event, Excerpt, Genesis};
 
 use crate::monitor::Monitoring;
+use crate::record::DEFAULT_LIMIT_MB;
 use crate::{Identity, Tap, Tcp, Transport};
 
 /// Sees every event once it is in the record. It runs on the station's thread, so it must be quick.
@@ -35,6 +36,8 @@ pub struct Config {
     pub transport: Arc<dyn Transport>,
     /// Intercepts every message that is sent. Only the lab sets it.
     pub tap: Option<Box<dyn Tap>>,
+    /// The most bytes that the record keeps. Beyond that, its oldest files are deleted.
+    pub record_limit: u64,
     /// Whether the record keeps the values of accepted updates.
     pub record_vectors: bool,
     /// Whether the record keeps every parcel that was heard.
@@ -63,6 +66,7 @@ impl Config {
             monitor_hosts: Vec::new(),
             transport: Arc::new(Tcp),
             tap: None,
+            record_limit: DEFAULT_LIMIT_MB * 1_000_000,
             record_vectors: false,
             record_heard: false,
             observer: None,

@@ -150,7 +150,7 @@ impl Record {
                 *self.rejected.entry(peer.0).or_default() += u64::from(count);
             }
             Fact::Trouble(trouble) => self.troubles.push(trouble),
-            Fact::Heard { .. } | Fact::Leading(_) | Fact::Stop => {}
+            Fact::Heard { .. } | Fact::Leading(_) | Fact::Stop | Fact::Continued { .. } => {}
         }
     }
 

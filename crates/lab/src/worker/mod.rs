@@ -87,6 +87,8 @@ fn configure(
     if briefing.monitors.contains(&me) {
         config.monitor = Monitoring::At(addresses.monitor_of(me).to_string());
     }
+    // The audit needs every line.
+    config.record_limit = u64::MAX;
     config.record_vectors = briefing.with_vectors;
     config.record_heard = briefing.with_heard;
     let panel = panel.clone();

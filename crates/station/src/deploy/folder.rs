@@ -1,5 +1,6 @@
 //! A station's folder: its key, its run, its state and its record.
 
+use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -28,6 +29,8 @@ pub struct Local {
     pub monitor: Option<String>,
     /// More names by which viewers know this machine. The monitor refuses any that it does not know.
     pub monitor_hosts: Option<Vec<String>>,
+    /// The most megabytes that the record keeps.
+    pub record_mb: Option<NonZeroU64>,
 }
 
 /// What [`Folder::export`] wrote.
@@ -136,6 +139,9 @@ impl Folder {
         config.excerpt.clone_from(&self.invitation.excerpt);
         let card = Card::load(&self.path.join("card.toml"))?;
         config.listen = local.listen.or(card.address.as_deref().map(on_all_addresses));
+        if let Some(megabytes) = local.record_mb {
+            config.record_limit = megabytes.get().saturating_mul(1_000_000);
+        }
         config.monitor_hosts = local.monitor_hosts.unwrap_or_default();
         config.monitor = match local.monitor {
             None => Monitoring::Loopback,

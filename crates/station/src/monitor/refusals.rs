@@ -1,4 +1,4 @@
-//! The latest refusals, for the overview. The record has them all.
+//! The latest refusals, for the overview. The record has the earlier ones.
 
 use std::collections::VecDeque;
 

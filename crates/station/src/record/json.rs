@@ -18,9 +18,10 @@ impl Line {
 
 fn describe(fact: &Fact) -> (&'static str, Value) {
     match fact {
-        Fact::Start { incarnation, run, .. } => {
+        Fact::Start { incarnation, run, .. } | Fact::Continued { incarnation, run, .. } => {
+            let event = if matches!(fact, Fact::Start { .. }) { "start" } else { "continued" };
             let incarnation = incarnation.to_string();
-            ("start", json!({ "incarnation": incarnation, "run": run.to_string() }))
+            (event, json!({ "incarnation": incarnation, "run": run.to_string() }))
         }
         Fact::Accepted(update) => ("accepted", logged(update)),
         Fact::Recovered(update) => ("recovered", logged(update)),

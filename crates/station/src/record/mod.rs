@@ -1,11 +1,13 @@
 //! A station's own account of what it did, for audits. See `docs/record.md`.
 //!
-//! The record's folder has one file for each start of the station. The station never reads them.
+//! The record's folder has a new file for each start of the station, and for each that fills up. The
+//! station never reads them.
 
 mod json;
 mod query;
 mod reader;
 mod recorder;
+mod segments;
 #[cfg(test)]
 mod tests;
 
@@ -24,6 +26,11 @@ pub use self::query::{
 pub use self::reader::Reader;
 pub(crate) use self::recorder::Recorder;
 use crate::{Error, Result};
+
+/// The megabytes that a record keeps by default. Ten days of 640 stations take about 2,400.
+pub const DEFAULT_LIMIT_MB: u64 = 4000;
+/// A folder within the record's, with a second copy of each refusal that outlasts the first.
+const REFUSALS: &str = "refusals";
 
 /// One thing that happened, and when.
 #[derive(Clone, Debug, PartialEq)]
@@ -118,6 +125,15 @@ pub enum Fact<M = Vec<Entry>> {
     Trouble(String),
     /// The station stopped cleanly.
     Stop,
+    /// A file goes on from an earlier one. It repeats the [`Start`](Fact::Start), which may be deleted.
+    Continued {
+        /// The station's id.
+        station: StationId,
+        /// The name of this start.
+        incarnation: Incarnation,
+        /// The digest of the genesis.
+        run: Digest,
+    },
 }
 
 /// An update, as its origin logged it.

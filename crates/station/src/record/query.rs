@@ -1,13 +1,13 @@
 //! Asking a station's folder what became of updates. The station may be running, or not.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::path::Path;
 
 use relaywood_proto::{Account, Entry, Excerpt, File, Incarnation, Round, Terms, UpdateId};
 use serde::Serialize;
 
-use super::{Applied, Fact, Reader};
+use super::{Applied, Fact, REFUSALS, Reader};
 use crate::{Error, Result, disk};
 
 /// Why a round with these terms refused an update.
@@ -45,7 +45,8 @@ impl Coverage {
         Round(self.seals.len().saturating_sub(1) as u64)
     }
 
-    /// The rounds before that which the record lacks, because its station was away.
+    /// The rounds before that which the record lacks, because its station was away or their files have
+    /// been deleted.
     pub fn skipped(&self) -> Vec<RangeInclusive<u64>> {
         let (mut skipped, mut first) = (Vec::new(), 1);
         for run in self.seals.get(1..).unwrap_or_default().chunk_by(|a, b| (*a == 0) == (*b == 0)) {
@@ -70,13 +71,29 @@ pub struct Ruling {
 }
 
 /// Shows `visit` every verdict in a record once. Those on the station's own updates in rounds that it
-/// skipped come last.
+/// skipped come last, and then the refusals whose files have been deleted.
 pub fn each_verdict<E: From<Error>>(
     record: &Path,
-    visit: impl FnMut(Ruling) -> Result<(), E>,
+    mut visit: impl FnMut(Ruling) -> Result<(), E>,
 ) -> Result<Coverage, E> {
-    let facts = Reader::open(record)?.map(|line| line.map(|line| (line.at_us, line.fact)));
-    each_verdict_in(facts, visit)
+    let facts = |folder: &Path| {
+        Reader::open(folder).map(|lines| lines.map(|line| line.map(|line| (line.at_us, line.fact))))
+    };
+    let mut without_seal = BTreeSet::new();
+    let mut coverage = each_verdict_in(facts(record)?, |ruling| {
+        without_seal.extend(ruling.terms.is_none().then_some(ruling.entry.id));
+        visit(ruling)
+    })?;
+    let refusals = record.join(REFUSALS);
+    if refusals.exists() {
+        let is_new = |ruling: &Ruling| {
+            !coverage.has(ruling.round) && !without_seal.contains(&ruling.entry.id)
+        };
+        let visit_new = |ruling| if is_new(&ruling) { visit(ruling) } else { Ok(()) };
+        let damage = each_verdict_in(facts(&refusals)?, visit_new)?.damage;
+        coverage.damage.extend(damage);
+    }
+    Ok(coverage)
 }
 
 fn each_verdict_in<E>(
@@ -114,7 +131,9 @@ pub fn has_accepted(record: &Path, id: UpdateId) -> Result<bool> {
 /// The books in a station's latest checkpoint, if it has made one. They cover the whole run.
 pub fn saved_books(state: &Path, record: &Path) -> Result<Option<Excerpt>> {
     let start = Reader::open(record)?.flatten().find_map(|line| match line.fact {
-        Fact::Start { station, run, .. } => Some((run, station)),
+        Fact::Start { station, run, .. } | Fact::Continued { station, run, .. } => {
+            Some((run, station))
+        }
         _ => None,
     });
     let Some((run, station)) = start else { return Ok(None) };

@@ -30,13 +30,22 @@ impl Reader {
         Ok(Reader { files: files(folder)?.into_iter(), current: None })
     }
 
+    /// Whether the record's first files have been deleted. Ask before reading.
+    pub fn lacks_its_beginning(&self) -> bool {
+        self.files.as_slice().first().is_some_and(|(number, _)| *number > 0)
+    }
+
     fn next_line(&mut self) -> Result<Option<Line>> {
         loop {
             if let Some(line) = self.current.as_mut().map_or(Ok(None), FileReader::next_line)? {
                 return Ok(Some(line));
             }
             let Some((_, path)) = self.files.next() else { return Ok(None) };
-            self.current = Some(FileReader::open(path)?);
+            // A station that runs may have deleted the file since it was listed.
+            self.current = match FileReader::open(&path) {
+                Err(_) if !path.exists() => None,
+                opened => Some(opened?),
+            };
         }
     }
 }
@@ -66,8 +75,9 @@ struct FileReader {
 }
 
 impl FileReader {
-    fn open(path: PathBuf) -> Result<FileReader> {
-        let file = File::open(&path).map_err(Error::disk("read", &path))?;
+    fn open(path: &Path) -> Result<FileReader> {
+        let file = File::open(path).map_err(Error::disk("read", path))?;
+        let path = path.to_owned();
         let (input, latest) = (BufReader::with_capacity(1 << 16, file), LatestIds::default());
         Ok(FileReader { path, input, offset: 0, frame: Vec::new(), used: 0, latest, at_us: 0 })
     }
@@ -137,6 +147,9 @@ impl FileReader {
             Fact::Rejected { peer, reason, count } => Fact::Rejected { peer, reason, count },
             Fact::Trouble(trouble) => Fact::Trouble(trouble),
             Fact::Stop => Fact::Stop,
+            Fact::Continued { station, incarnation, run } => {
+                Fact::Continued { station, incarnation, run }
+            }
         })
     }
 

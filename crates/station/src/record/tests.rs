@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use relaywood_proto::{self as proto, Event, Genesis, Roster, Settings, Trust};
+use relaywood_proto::{self as proto, Event, Genesis, Roster, Seal, Settings, Signature, Trust};
 
 use super::*;
 use crate::{Config, Identity};
@@ -88,4 +88,62 @@ fn a_flood_of_rejections_takes_few_lines_and_is_counted_in_full() {
     let counts: Vec<u32> = Reader::open(&config.record).unwrap().filter_map(count).collect();
     assert_eq!(counts.iter().sum::<u32>(), 10_000);
     assert!(counts.len() <= most_lines, "{counts:?}");
+}
+
+/// The event of a round whose one update is refused if the round is a multiple of 100.
+fn applied(round: u64) -> Event {
+    let id = UpdateId { origin: StationId(0), incarnation: Incarnation(1), sequence: round as u32 };
+    let is_refused = round.is_multiple_of(100);
+    let verdict = if is_refused { Verdict::Refused { age: 999 } } else { Verdict::Full };
+    let seal = Seal {
+        round: Round(round),
+        previous: Digest::default(),
+        manifest: PackedManifest::pack(&[], |_| None),
+        stations: 1,
+        terms: None,
+        step: None,
+        sum: Digest::default(),
+        checksum: 0,
+        state: Digest::default(),
+        books: Digest::default(),
+        horizon: Round(round),
+        elapsed_ms: 0,
+        period_us: 0,
+        amendments: Vec::new(),
+        signer: StationId(0),
+        signature: Signature::default(),
+    };
+    Event::Applied { seal: seal.into(), manifest: [Entry { id, verdict }].into(), sum_bytes: None }
+}
+
+#[test]
+fn a_long_record_keeps_to_its_limit_and_still_lists_every_refusal_once() {
+    let folder = tempfile::tempdir().unwrap();
+    let config = Config { record_limit: 100_000, ..config(&folder) };
+    let mut recorder = Recorder::start(&config, StationId(0), Incarnation(1)).unwrap();
+    for round in 1..=5000 {
+        recorder.add(&applied(round));
+        recorder.flush().unwrap();
+    }
+    recorder.stop().unwrap();
+    let all_files =
+        [config.record.clone(), config.record.join(REFUSALS)].map(|f| files(&f).unwrap());
+    let len: u64 = all_files.iter().flatten().map(|(_, path)| path.metadata().unwrap().len()).sum();
+    assert!((60_000..=100_000).contains(&len), "{len}");
+
+    let (mut full, mut refused) = (Vec::new(), Vec::new());
+    let list = |Ruling { round, entry, .. }| -> Result<()> {
+        assert_eq!(u64::from(entry.id.sequence), round.0);
+        if entry.verdict == Verdict::Full { &mut full } else { &mut refused }.push(round.0);
+        Ok(())
+    };
+    let coverage = each_verdict(&config.record, list).unwrap();
+    refused.sort_unstable();
+    assert_eq!(refused, Vec::from_iter((100..=5000).step_by(100)));
+    let first_kept = coverage.skipped()[0].end() + 1;
+    assert_eq!(full, Vec::from_iter((first_kept..=5000).filter(|round| round % 100 != 0)));
+
+    let mut reader = Reader::open(&config.record).unwrap();
+    assert!(reader.lacks_its_beginning() && coverage.damage.is_empty());
+    assert!(matches!(reader.next().unwrap().unwrap().fact, Fact::Continued { .. }));
 }

@@ -1,11 +1,14 @@
 """A station's life inside a training process: receipts, signals, crashes and a silent network."""
 
 import json
+import random
 import signal
 import subprocess
 import sys
 import time
+import tomllib
 from collections import Counter
+from pathlib import Path
 
 import pytest
 import torch
@@ -134,6 +137,19 @@ def test_a_signal_stops_the_station_cleanly_and_it_resumes(tmp_path, number, sta
     with relaywood.Optimizer(model, inner, folder) as optimizer:
         assert optimizer.status().round >= reached
         assert model[1].num_batches_tracked > 0
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="elsewhere, loopback has only one host")
+def test_local_runs_that_have_not_started_cannot_lose_their_addresses(tmp_path):
+    addresses = []
+    for run in "ab":
+        random.seed(0)
+        [folder] = relaywood.found_locally(*build(), tmp_path / run, stations=1, planned_s=600)
+        addresses.append(tomllib.loads((folder / "card.toml").read_text())["address"].split(":"))
+    [(host, port), (other_host, _)] = addresses
+    assert host != other_host
+    lowest_handed_out = Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split()[0]
+    assert int(port) < int(lowest_handed_out)
 
 
 def test_what_was_accepted_before_a_kill_is_sealed_once(tmp_path, command):

@@ -11,6 +11,9 @@ from .run import Finding, Run
 from .safety import ONSET_S
 
 LEAST_PACE = 0.95
+#: The limits on delivery are for rounds of this length. A station makes one update a round at most.
+ROUND_S = 0.1
+LEAST_SEALED = 0.8
 #: A station that is cut off logs about once a second, until 256 updates wait. Both have a margin.
 CUT_OFF_WAIT_S, SHORT_BACKLOG = 2.0, 200
 
@@ -179,6 +182,30 @@ def pace(run: Run) -> Finding:
     return found
 
 
+def sealed_pace(run: Run) -> Finding:
+    """Bystanders' updates keep being sealed as often as their speeds allow.
+
+    A trainer never waits, so its steps cannot show that. Each fault gets one repair first.
+    """
+    found, first_had_s = Finding(), _arrivals(run).min(axis=0)
+    sealed = [
+        (run.updates[name].station, first_had_s[verdict.round])
+        for name, verdict in run.verdicts.items()
+        if name in run.updates and verdict.kind != "refused"
+    ]
+    origins, times = np.array(sealed).T
+    for fault in run.faults:
+        spared = [s for s in _spared(run, fault, AWAY | BAD_DISK) if not run.plan.stations[s].wild]
+        begin_s, end_s = fault.begin_s + run.plan.repair_s, min(fault.end_s, times.max())
+        allowed_per_s = sum(min(run.plan.stations[s].steps_per_s, 1 / ROUND_S) for s in spared)
+        if spared and end_s - begin_s > 10 * ROUND_S:
+            count = (np.isin(origins, spared) & (begin_s <= times) & (times < end_s)).sum()
+            found.figures[fault.name] = share = round(count / allowed_per_s / (end_s - begin_s), 2)
+            breach = f"{fault.name}: bystanders had {share} of their updates sealed"
+            found.require(share >= LEAST_SEALED, breach)
+    return found
+
+
 def acceptance(run: Run) -> Finding:
     """Every station's steps keep becoming updates, even while it is cut off.
 
@@ -290,6 +317,7 @@ CHECKS = [
     losses_are_recent,
     repair,
     pace,
+    sealed_pace,
     acceptance,
     keeps_logging,
     health,

@@ -233,6 +233,14 @@ def bystanders_slow_down(run):
         story["lives"] = [{"notes": notes}]
 
 
+@caught_by(speed.sealed_pace, "bystanders had 0.0 of their updates sealed")
+def trainers_step_on_while_nothing_is_sealed(run):
+    fault, run.plan = run.faults[0], replace(run.plan, repair_s=0.5)
+    for line in (line for story in run.stories for line in story["books"]):
+        if fault.begin_s < line[0] < fault.end_s:
+            line[0] = fault.end_s
+
+
 @caught_by(speed.acceptance, "station 0 accepted nothing for")
 def a_station_steps_and_accepts_nothing(run):
     run.faults.clear()

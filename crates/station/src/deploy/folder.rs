@@ -33,6 +33,17 @@ pub struct Local {
     pub record_mb: Option<NonZeroU64>,
 }
 
+impl Local {
+    fn or(self, earlier: Local) -> Local {
+        Local {
+            listen: self.listen.or(earlier.listen),
+            monitor: self.monitor.or(earlier.monitor),
+            monitor_hosts: self.monitor_hosts.or(earlier.monitor_hosts),
+            record_mb: self.record_mb.or(earlier.record_mb),
+        }
+    }
+}
+
 /// What [`Folder::export`] wrote.
 #[derive(Clone, Copy, Debug)]
 pub struct Exported {
@@ -55,7 +66,7 @@ pub struct Folder {
 
 impl Folder {
     /// Makes the folder and its key, unless they exist, and writes `card.toml` for the operator. The
-    /// card's `key` is filled in here.
+    /// card's `key` is filled in here. Settings that `local` leaves out keep any value that they have.
     pub fn enrol(path: &Path, mut card: Card, local: &Local) -> Result<PathBuf> {
         card.check().map_err(|problem| Error::Refused(problem.to_owned()))?;
         create_folder(path)?;
@@ -64,7 +75,9 @@ impl Folder {
             Identity::generate().save(&key_path)?;
         }
         card.key = Identity::load(&key_path)?.public_key().0;
-        write_toml(&path.join("station.toml"), local)?;
+        let local_path = path.join("station.toml");
+        let earlier = if local_path.exists() { read_toml(&local_path)? } else { Local::default() };
+        write_toml(&local_path, &local.clone().or(earlier))?;
         let card_path = path.join("card.toml");
         write_toml(&card_path, &card).map(|()| card_path)
     }
@@ -254,6 +267,17 @@ fn check_same_run(joined: &Genesis, invited: &Genesis) -> Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn enrolling_again_keeps_the_settings_that_were_edited() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("station.toml");
+        std::fs::write(&path, "monitor = 'off'").unwrap();
+        let card =
+            Card { name: "ash".into(), key: [0; 32], region: 0, address: None, link_mbit: 1.0 };
+        Folder::enrol(folder.path(), card, &Local::default()).unwrap();
+        assert_eq!(read_toml::<Local>(&path).unwrap().monitor.as_deref(), Some("off"));
+    }
 
     #[test]
     fn only_a_loopback_address_is_listened_on_as_it_is() {

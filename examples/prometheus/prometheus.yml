@@ -1,4 +1,5 @@
 # Scrape every station. Each needs `monitor = "0.0.0.0:7480"` in its station.toml, or a tunnel.
+# Name it as the roster does, or by its IP address, or add the name to its `monitor_hosts`.
 global:
   scrape_interval: 15s
 

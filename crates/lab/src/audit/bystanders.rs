@@ -78,7 +78,7 @@ fn check_updates(evidence: &Evidence, meter: &Meter, check: &mut Check) -> Updat
             "{usual:.2} of the expected updates were sealed, with no fault in force"
         ));
     }
-    let reference = usual.map_or(1.0, |usual| usual.clamp(LEAST_USUAL, 1.0));
+    let reference = usual.map_or(1.0, |usual| usual.max(LEAST_USUAL));
     let mut in_worst_fault = None;
     for episode in faults() {
         let Some(rate) = meter.rate(&[episode.span_us()]) else { continue };

@@ -130,7 +130,7 @@ class Gatherer:
 
 
 def _update(at_s: float, fields: dict) -> list:
-    return [fields["id"], at_s, fields["base"], fields["grid"], fields["checksum"]]
+    return [fields["id"], at_s, *(fields[key] for key in ["base", "grid", "checksum", "backlog"])]
 
 
 def _manifest(fields: dict) -> list[list[str]]:

@@ -23,6 +23,7 @@ class Update(NamedTuple):
     base: int
     grid: float
     checksum: int
+    backlog: int = 0
 
 
 class Verdict(NamedTuple):

@@ -139,16 +139,17 @@ def _just_before_power_cut(run: Run, update: Update) -> bool:
 
 
 def staleness(run: Run) -> Finding:
-    """Every verdict follows from the base recorded at acceptance and the operator's limits."""
+    """Every verdict follows from the base and backlog at acceptance, and the operator's limits."""
     found, plan = Finding(), run.plan
     fragments = 1 + max((seal["fragment"] for seal in run.seals.values()), default=0)
     oldest = Counter()
     for name, verdict in run.verdicts.items():
         if update := run.updates.get(name):
-            age = (verdict.round - update.base) // fragments
+            sweeps = (verdict.round - update.base) // fragments
+            age = max(sweeps, update.backlog)
             due = "down_weighted" if age <= plan.refuse_after else "refused", age
             due = ("full", None) if age <= plan.staleness_bound else due
-            if verdict[1:] != due or age < 0:
+            if verdict[1:] != due or sweeps < 0:
                 found.breaches.append(f"{name} was {age} sweeps old, and got {verdict}")
             oldest[verdict.kind] = max(oldest[verdict.kind], age)
     found.figures = {"oldest_in_sweeps": dict(oldest)}

@@ -86,6 +86,8 @@ pub struct Cut {
     pub fragment: FragmentId,
     /// How many sweeps' worth the update counts for.
     pub mass: f32,
+    /// The update's [backlog](crate::Weight::backlog).
+    pub backlog: u32,
     /// The grid and the clip.
     pub scale: Scale,
     /// The greatest norm that the update may have.

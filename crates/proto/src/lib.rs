@@ -59,6 +59,7 @@ mod uplink;
 mod vector;
 mod view;
 mod vouchers;
+mod weighing;
 
 pub use census::{
     Bulletin, CensusMessage, Condition, Curve, Percentiles, Repair, Stopwatch, Timing, Vitals,
@@ -86,7 +87,7 @@ pub use roster::{Roster, Station, Trust};
 pub use schedule::Schedule;
 pub use seal::{Amendment, Seal};
 pub use table::Row;
-pub use update::{Entry, Terms, Update, Verdict};
+pub use update::{Entry, Terms, Update, Verdict, Weight};
 pub use vector::{Packed, Vector};
 pub use view::View;
 pub use vouchers::{Voucher, Vouchers};

@@ -12,13 +12,17 @@ use serde::{Deserialize, Serialize};
 use crate::effects::Effects;
 use crate::relay::Sum;
 use crate::{
-    Chain, Cut, Entry, Event, File, FragmentId, Halt, Incarnation, Round, StationId, Ticket,
-    Update, UpdateId, Vector, Verdict, encode,
+    Chain, Cut, Entry, Event, File, FragmentId, Halt, Incarnation, Layout, Round, StationId,
+    Ticket, Update, UpdateId, Vector, Verdict, Weight, encode,
 };
 
-/// With this many updates waiting, or this many bytes of them, the station stops accepting.
-const MAX_WAITING: usize = 4096;
-const MAX_BYTES: usize = 256 << 20;
+/// With this many sweeps of updates waiting, the station stops accepting. A station that is cut off
+/// logs ever more rarely, and ten days of a large model's work take about 40.
+const MAX_SWEEPS: usize = 64;
+/// The same, for their bytes: as much as two more copies of the weights.
+const MAX_BYTES_PER_VALUE: usize = 8;
+/// A small model's sweeps are short and light, so its log may hold this many updates and bytes anyway.
+const SMALL_LOG: (usize, usize) = (4096, 256 << 20);
 const MAX_UNSYNCED: usize = 8;
 const MAX_FRESH: usize = 2;
 /// A backlog drains this many updates a round, and this many refusals, which carry no vector.
@@ -113,10 +117,10 @@ impl Outbox {
         self.waiting.len()
     }
 
-    pub fn has_room(&self) -> bool {
+    pub fn has_room(&self, layout: &Layout) -> bool {
         let unsynced = |(_, state): &&(Update, State)| matches!(state, State::Unsynced(_));
-        self.waiting.len() < MAX_WAITING
-            && self.waiting_bytes < MAX_BYTES
+        self.waiting.len() < SMALL_LOG.0.max(MAX_SWEEPS * layout.fragments as usize)
+            && self.waiting_bytes < SMALL_LOG.1.max(MAX_BYTES_PER_VALUE * layout.parameters)
             && self.waiting.iter().rev().take_while(unsynced).count() < MAX_UNSYNCED
             && self.next_id.sequence < u32::MAX
     }
@@ -136,6 +140,11 @@ impl Outbox {
             grid: cut.scale.grid,
             checksum: values.checksum(),
             values: values.pack(),
+            weight: Weight {
+                mass: cut.mass,
+                backlog: cut.backlog,
+                capped: (cut.cap..f32::INFINITY).contains(&(0.999 * cut.scale.clip * cut.mass)),
+            },
         };
         self.fresh.truncate(MAX_FRESH - 1);
         self.fresh.push_front((update.id, values));
@@ -181,7 +190,7 @@ impl Outbox {
             if !chain.has_room_for(update.id, &manifest) {
                 continue;
             }
-            let verdict = terms.verdict(layout.age(update.base, round));
+            let verdict = terms.verdict(update.age(layout, round));
             if !matches!(verdict, Verdict::Refused { .. }) {
                 tried += 1;
                 if tried > MAX_WEIGHTED {

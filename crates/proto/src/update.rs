@@ -3,7 +3,7 @@
 use relaywood_optim::Scale;
 use serde::{Deserialize, Serialize};
 
-use crate::{FragmentId, Packed, Round, UpdateId, Vector};
+use crate::{FragmentId, Layout, Packed, Round, UpdateId, Vector};
 
 /// One station's contribution to one fragment, as its origin logs it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -20,9 +20,30 @@ pub struct Update {
     pub checksum: u32,
     /// Its values.
     pub values: Packed,
+    /// How much work it stands for.
+    pub weight: Weight,
 }
 
-/// What a round does with an update. Ages are in whole sweeps from the update's base.
+/// How much an update counts for before its verdict. Its origin's record has this.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Weight {
+    /// The sweeps for which its trainer worked. Its values are the mean gradient times this.
+    pub mass: f32,
+    /// The whole sweeps of work on its fragment that its origin had already logged since it last heard
+    /// a seal. They will be applied first, so the update is at least this old even if no round passes.
+    pub backlog: u32,
+    /// Whether the cap on one offer was tighter for it than the clip, and so may have shortened it.
+    pub capped: bool,
+}
+
+impl Update {
+    /// Its age in `round`, in whole sweeps.
+    pub fn age(&self, layout: &Layout, round: Round) -> u32 {
+        layout.age(self.base, round).max(self.weight.backlog)
+    }
+}
+
+/// What a round does with an update. It follows from the update's [age](Update::age).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Verdict {
     /// Applied at weight 1/n.

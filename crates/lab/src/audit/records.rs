@@ -19,6 +19,7 @@ pub const NEVER: u64 = u64::MAX;
 pub struct Acceptance {
     pub fragment: FragmentId,
     pub base: Round,
+    pub backlog: u32,
     pub grid: f32,
     pub checksum: u32,
     pub at_us: u64,
@@ -157,8 +158,10 @@ impl Record {
     /// A station can die between an update's fsync and its line in the record. Its first mention is
     /// then its recovery.
     fn hold(&mut self, update: &Logged, at_us: u64) {
-        let &Logged { id, fragment, base, grid, checksum, .. } = update;
-        let first = Acceptance { fragment, base, grid, checksum, at_us, last_held_us: at_us };
+        let &Logged { id, fragment, base, weight, grid, checksum, .. } = update;
+        let backlog = weight.backlog;
+        let first =
+            Acceptance { fragment, base, backlog, grid, checksum, at_us, last_held_us: at_us };
         self.accepted.entry(id).or_insert(first).last_held_us = at_us;
     }
 

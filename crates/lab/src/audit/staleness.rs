@@ -15,7 +15,7 @@ pub struct Refusal {
     pub reason: String,
 }
 
-/// Works out every verdict afresh, from the base that the origin recorded at acceptance.
+/// Works out every verdict afresh, from the base and the backlog that were recorded at acceptance.
 pub fn check(evidence: &Evidence) -> (Vec<Refusal>, Check) {
     let mut check = Check::new("staleness", "old updates are down-weighted or refused by the rule");
     let (limits, mut refusals) = (&evidence.scenario.limits, Vec::new());
@@ -34,7 +34,8 @@ pub fn check(evidence: &Evidence) -> (Vec<Refusal>, Check) {
                 refusals.push(Refusal { origin, id, round, age_sweeps: age, reason });
             }
             let Some(update) = evidence.records.acceptance(id) else { continue };
-            let due = match (round.since(update.base) / u64::from(evidence.fragments)) as u32 {
+            let sweeps = (round.since(update.base) / u64::from(evidence.fragments)) as u32;
+            let due = match sweeps.max(update.backlog) {
                 age if age > refuse_after => Verdict::Refused { age },
                 age if age > bound => Verdict::DownWeighted { age },
                 _ => Verdict::Full,

@@ -1,7 +1,9 @@
 //! A small, sound run is made up, and then doctored. Each lie must be caught by its checker.
 
 use relaywood_optim::Scale;
-use relaywood_proto::{Amendment, Entry, FragmentId, Incarnation, Round, Terms, UpdateId, Verdict};
+use relaywood_proto::{
+    Amendment, Entry, FragmentId, Incarnation, Round, Terms, UpdateId, Verdict, Weight,
+};
 use relaywood_station::record::{Applied, Fact, Line, Logged};
 
 use super::*;
@@ -28,7 +30,17 @@ fn id(station: usize, round: u64) -> UpdateId {
 
 fn accepted(id: UpdateId, base: u64) -> Fact {
     let (fragment, base) = (FragmentId(0), Round(base));
-    Fact::Accepted(Logged { id, fragment, base, grid: 1.0, checksum: 5, values: None, len: 1 })
+    let weight = Weight { mass: 1.0, backlog: 0, capped: false };
+    Fact::Accepted(Logged {
+        id,
+        fragment,
+        base,
+        weight,
+        grid: 1.0,
+        checksum: 5,
+        values: None,
+        len: 1,
+    })
 }
 
 fn full(id: UpdateId) -> Entry {

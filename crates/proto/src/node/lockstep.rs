@@ -81,11 +81,17 @@ impl Node {
                 if layout.is_large() && logging >= MOST_LOGGING {
                     return;
                 }
-                let terms = self.chain.terms(round).filter(|_| self.outbox.has_room());
+                let terms = self.chain.terms(round).filter(|_| self.outbox.has_room(&layout));
                 self.effects.extend(terms.map(|terms| {
                     let cap = terms.cap_steps(self.chain.roster().size()) as f32 / 2.0;
                     let scale = terms.scale;
-                    Output::Cut(Cut { fragment, mass: 1.0, scale, cap: cap * scale.grid })
+                    Output::Cut(Cut {
+                        fragment,
+                        mass: 1.0,
+                        backlog: 0,
+                        scale,
+                        cap: cap * scale.grid,
+                    })
                 }));
                 (self.barrier.cut, logging) = (round, logging + 1);
             } else if logging > 0 || self.outbox.is_logging(fragment) {

@@ -237,10 +237,12 @@ impl Node {
         }
     }
 
-    /// The trainer's latest step time, norm and loss.
+    /// The trainer has finished one step or more. This is its latest step time, norm and loss.
     pub fn handle_sample(&mut self, now: Micros, sample: Sample) {
         self.set_time(now);
         self.sample = sample;
+        let pace = self.pace();
+        self.cadence.weigher.note_step(self.now, pace);
     }
 
     /// The time given by [`poll_timeout`](Self::poll_timeout) has come.

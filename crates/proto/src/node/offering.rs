@@ -7,6 +7,7 @@ use crate::loop_gauge::LoopGauge;
 use crate::outbox::Outcome;
 use crate::relay::Source;
 use crate::schedule::Recent;
+use crate::weighing::{Pace, Weigher};
 use crate::{
     Chain, Cut, Entry, FragmentId, Layout, MS, Micros, Output, Relaying, Round, SECOND, Schedule,
     StationId, Terms, Ticket, Vector, View,
@@ -16,8 +17,8 @@ use crate::{
 /// stations nearer the centre have had time to deal with it first.
 const MISSES: u32 = 4;
 const MISSING_PER_HOP: Micros = 300 * MS;
-/// A station that hears no seals logs its work every second, until this many sweeps of it are waiting.
-const SHORT_BACKLOG: usize = 256;
+/// The greatest norm of any update, in grid steps, so that no value overflows.
+const MAX_STEPS: f64 = (i32::MAX / 2) as f64;
 
 /// Keeps a restarted station from offering until every offer that it has forgotten has been decided.
 ///
@@ -92,8 +93,7 @@ pub(super) struct Cadence {
     cut: Alarm,
     close: Alarm,
     closed_at: Micros,
-    /// When each fragment's last update was cut.
-    updated_at: Vec<Option<Micros>>,
+    pub weigher: Weigher,
     /// The latest update's write, and when its cut was due.
     logging: Option<(Ticket, Micros)>,
     logging_times: Recent,
@@ -111,7 +111,7 @@ impl Cadence {
             cut: Alarm { rang_at: now },
             close: Alarm { rang_at: now },
             closed_at: now,
-            updated_at: vec![None; layout.fragments as usize],
+            weigher: Weigher::new(layout),
             logging: None,
             logging_times: Recent::default(),
             margin: 2 * MS + layout.busy_time(),
@@ -169,7 +169,8 @@ impl Node {
         }
         let ticket = self.outbox.log(&cut, base, Vector(values), &mut self.effects);
         let due_at = self.cadence.cut.rang_at;
-        self.cadence.updated_at[cut.fragment.index()] = Some(due_at);
+        let (heard, pace) = (self.chain.round(), self.pace());
+        self.cadence.weigher.note_update((cut.fragment, cut.mass), due_at, heard, pace);
         self.cadence.logging.get_or_insert((ticket, due_at));
     }
 
@@ -218,7 +219,7 @@ impl Node {
         if let Some((round, at)) =
             self.cadence.cut.ring(self.now, schedule, lead, &mut self.effects)
         {
-            let cut = self.cut(round, at, schedule.period);
+            let cut = self.cut(round, at);
             self.effects.extend(cut.map(Output::Cut));
         }
         if self.outbox.len() == 0 && self.children.iter().next().is_none() {
@@ -234,45 +235,44 @@ impl Node {
         }
     }
 
-    fn cut(&self, round: Round, at: Micros, period: Micros) -> Option<Cut> {
-        if !self.fence.is_passed(&self.chain) || !self.outbox.has_room() || self.is_over() {
+    pub(super) fn pace(&self) -> Pace {
+        Pace {
+            sweep: self.period() * Micros::from(self.chain.layout().fragments),
+            step: micros(self.sample.step_s.clamp(0.0, 86_400.0)),
+        }
+    }
+
+    fn cut(&self, round: Round, at: Micros) -> Option<Cut> {
+        if !self.fence.is_passed(&self.chain)
+            || !self.outbox.has_room(self.chain.layout())
+            || self.is_over()
+        {
             return None;
         }
         let terms = self.chain.terms(round).or(self.chain.latest_terms())?;
         let fragment = self.chain.layout().fragment_of(round);
-        let sweep = period * Micros::from(self.chain.layout().fragments);
+        let (len, weigher) = (self.chain.layout().len(fragment), &self.cadence.weigher);
+        let mass = weigher.mass(fragment, at, self.pace());
+        let backlog = weigher.backlog(fragment, self.chain.round());
 
-        // Every station counts equally, so an update weighs as much as the time that it stands for.
-        let step = micros(self.sample.step_s.clamp(0.0, 86_400.0));
-        let covered =
-            self.cadence.updated_at[fragment.index()].map_or(step.max(sweep), |last| at - last);
-        let mut mass = covered.min(2 * step + 2 * sweep) as f32 / sweep as f32;
-
-        // While no seals come, the gradients are all of one place, and soon say nothing new. They weigh
-        // less and less, and are cut less and less often, so that any backlog is light and short.
-        let (silence, grace) =
-            (self.now - self.applied_at, 3 * period + micros(self.cadence.loop_s()));
-        let fade = grace as f32 / silence.max(grace) as f32;
-        if silence > grace {
-            mass *= fade.powi(2);
-            let is_short =
-                self.outbox.len() < SHORT_BACKLOG * self.chain.layout().fragments as usize;
-            let gap = (silence - grace) / 16;
-            if covered < if is_short { gap.min(SECOND) } else { gap } {
-                return None;
-            }
+        // The other half of the cap is for a backlog, and for terms that tighten before the offer.
+        // With the bound lifted the cap is only against overflow, and falls as fast as the grid does.
+        let share = if terms.cap.is_finite() { 0.5 } else { 1.0 / 64.0 };
+        // The cap holds for what is offered, so an update that is sure to be down-weighted has more room.
+        let weight = terms.weight(terms.verdict(backlog as u32));
+        let cap_steps =
+            (share * terms.cap_steps(self.chain.roster().size()) / weight).min(MAX_STEPS);
+        let room = (cap_steps / terms.clip_steps(len)) as f32;
+        if weigher.may_wait(mass, backlog, room, self.outbox.len(), self.pace()) {
+            return None;
         }
         let mut scale = terms.scale;
         if self.genesis.settings.norm_bound.is_infinite() {
             scale.clip = f32::INFINITY;
         }
-        let clip_steps = Terms { scale, ..terms }.clip_steps(self.chain.layout().len(fragment));
-        // The other half of the cap is for a backlog, and for terms that tighten before the offer.
-        // With the bound lifted the cap is only against overflow, and falls as fast as the grid does.
-        let share = if terms.cap.is_finite() { 0.5 } else { 1.0 / 64.0 };
-        let cap_steps = terms.cap_steps(self.chain.roster().size()) * share;
-        let cap = cap_steps.min(clip_steps * f64::from(mass.max(fade))) as f32 * scale.grid;
-        Some(Cut { fragment, mass, scale, cap })
+        let clip_steps = Terms { scale, ..terms }.clip_steps(len);
+        let cap = cap_steps.min(clip_steps * f64::from(mass.max(1.0))) as f32 * scale.grid;
+        Some(Cut { fragment, mass, backlog: backlog as u32, scale, cap })
     }
 
     pub(super) fn offer(&mut self, round: Round) {

@@ -40,7 +40,8 @@ impl Checker for Staleness {
                 base < round || record.is_liar(id.origin),
                 "{id} is in round {round}, which its work had already seen"
             );
-            let age = (round.since(base) / u64::from(record.layout.fragments)) as u32;
+            let sweeps = (round.since(base) / u64::from(record.layout.fragments)) as u32;
+            let age = sweeps.max(record.updates[&id].update.weight.backlog);
             let due = match age {
                 _ if age > terms.refuse_after => Verdict::Refused { age },
                 _ if age > terms.staleness_bound => Verdict::DownWeighted { age },

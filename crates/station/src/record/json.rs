@@ -59,9 +59,10 @@ fn describe(fact: &Fact) -> (&'static str, Value) {
 }
 
 fn logged(update: &Logged) -> Value {
-    let Logged { id, fragment, base, grid, checksum, values, len } = update;
+    let Logged { id, fragment, base, weight, grid, checksum, values, len } = update;
     let mut fields = json!({
         "id": id.to_string(), "fragment": fragment, "base": base, "grid": grid, "checksum": checksum,
+        "mass": weight.mass, "backlog": weight.backlog, "capped": weight.capped,
     });
     if let Some(values) = values {
         fields["values"] = json!(values.unpack(*len as usize).ok().map(|vector| vector.0));

@@ -16,7 +16,7 @@ use std::path::{Path, PathBuf};
 use relaywood_optim::Step;
 use relaywood_proto::{
     Amendment, Digest, Entry, FragmentId, Incarnation, Packed, PackedManifest, Rejection, Round,
-    StationId, Terms, UpdateId, Verdict,
+    StationId, Terms, UpdateId, Verdict, Weight,
 };
 use serde::{Deserialize, Serialize};
 
@@ -145,6 +145,8 @@ pub struct Logged {
     pub fragment: FragmentId,
     /// The newest sealed round that all of its work had seen.
     pub base: Round,
+    /// How much work it stands for.
+    pub weight: Weight,
     /// The size of one step of its values.
     pub grid: f32,
     /// The linear checksum of its values.

@@ -110,9 +110,10 @@ impl Recorder {
     }
 
     fn logged(&self, update: &Update) -> Logged {
-        let Update { id, fragment, base, grid, checksum, .. } = *update;
+        let Update { id, fragment, base, weight, grid, checksum, .. } = *update;
         let values = self.keeps_vectors.then(|| update.values.clone());
-        Logged { id, fragment, base, grid, checksum, values, len: self.layout.len(fragment) as u32 }
+        let len = self.layout.len(fragment) as u32;
+        Logged { id, fragment, base, weight, grid, checksum, values, len }
     }
 
     /// Gives the refusals in an event their second copy.

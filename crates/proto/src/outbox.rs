@@ -55,6 +55,9 @@ pub(crate) struct Outbox {
     waiting: VecDeque<(Update, State)>,
     /// The newest updates' values, until they are first offered. That saves decoding them.
     fresh: VecDeque<(UpdateId, Vector)>,
+    /// A fragment whose oldest update costs more than the budget had, and that update's norm. The
+    /// fragments share one budget, so the others must leave that much, or it might never be saved.
+    saving_for: Option<(FragmentId, f64)>,
     waiting_bytes: usize,
     settled_bytes: usize,
 }
@@ -88,6 +91,7 @@ impl Outbox {
             next_id,
             waiting: VecDeque::new(),
             fresh: VecDeque::new(),
+            saving_for: None,
             waiting_bytes: 0,
             settled_bytes: 0,
         };
@@ -175,6 +179,9 @@ impl Outbox {
     ) -> Option<Sum> {
         let (terms, layout) = (chain.terms(round)?, chain.layout());
         let fragment = layout.fragment_of(round);
+        let grid = f64::from(terms.scale.grid);
+        self.saving_for.take_if(|(saver, _)| *saver == fragment);
+        let budget_steps = budget_steps - self.saving_for.map_or(0.0, |(_, norm)| norm / grid);
         let is_ready = |(update, state): &&mut (Update, State)| {
             *state == State::Ready && update.fragment == fragment
         };
@@ -209,6 +216,9 @@ impl Outbox {
                 }
                 // Later updates wait too, or small ones would keep spending what this one needs.
                 if norm > budget_steps {
+                    if total.is_none() {
+                        self.saving_for.get_or_insert((fragment, norm * grid));
+                    }
                     break;
                 }
                 let is_as_logged = total.is_none() && terms.factor(update, verdict) == 1.0;

@@ -1,10 +1,11 @@
 //! Models of hundreds of fragments, where a sweep is far longer than a round.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::rc::Rc;
 
-use relaywood_proto::{File, MS, Micros, SECOND, StationId};
+use relaywood_proto::{Event, File, MS, Micros, SECOND, StationId, Update, Verdict};
 use relaywood_sim::{Fault, Happening, Harm, Scenario, Target, World};
 
 const ROUND: Micros = 400 * MS;
@@ -33,5 +34,67 @@ fn a_slightly_slow_disk_saves_every_fragment_in_turn() {
     for file in world.record().layout.fragment_ids().map(File::Fragment).chain([File::Books]) {
         let waited = world.now() - written.borrow()[&file];
         assert!(waited < 2 * 100 * ROUND, "{file:?} has not been saved for {waited} µs");
+    }
+}
+
+/// Greedy trainers make each update as long as they are allowed to, so its length shows its weight.
+/// The cut lasts for under a sweep, and so nothing is old enough to be down-weighted.
+#[test]
+fn a_cut_off_station_s_full_updates_weigh_as_much_as_anyone_s() {
+    let cut = Harm::Partition { inward: true, outward: true };
+    // The trainers' norm, and with it the clip, repeats every 40 s.
+    let scenario = Scenario { greedy: true, ..one_unlucky(200, cut, 160 * SECOND, 60 * SECOND) };
+    let mut world = World::new(scenario);
+    world.run_until(400 * SECOND).unwrap();
+    let (before, behind) = (160 * SECOND - ROUND..160 * SECOND, 160 * SECOND..220 * SECOND);
+    let within = |span: Range<Micros>| {
+        let updates = world.record().updates.values();
+        updates.filter(move |one| one.update.id.origin == StationId(2) && span.contains(&one.at))
+    };
+    let length = |update: &Update| update.values.unpack(4).unwrap().norm() * f64::from(update.grid);
+    let usual = length(&within(before).next().unwrap().update);
+    assert!(within(behind.clone()).count() >= 149);
+    for one in within(behind) {
+        assert!(matches!(one.fate, Some((_, Verdict::Full))), "{one:?}");
+        assert!(length(&one.update) > 0.7 * usual, "{one:?} is much shorter than {usual}");
+    }
+}
+
+/// The log once held 4,096 updates, which is under eleven sweeps here.
+#[test]
+fn a_cut_off_station_goes_on_logging_for_forty_sweeps() {
+    let (cut, sweep) = (Harm::Partition { inward: true, outward: true }, 385 * 100 * MS);
+    let mut scenario = one_unlucky(385, cut, sweep, 41 * sweep);
+    scenario.settings.round_ms = Some(100);
+    scenario.settings.council_size = Some(1);
+    scenario.machines.remove(0);
+    scenario.faults[0].target = Target::Stations(vec![StationId(1)]);
+    scenario.machines.iter_mut().for_each(|machine| machine.step = SECOND);
+    let mut world = World::new(scenario);
+    world.run_until(41 * sweep).unwrap();
+    let own = world.record().updates.values().filter(|one| one.update.id.origin == StationId(1));
+    let lately = own.filter(|one| one.at > 31 * sweep).map(|one| one.update.fragment);
+    assert_eq!(lately.collect::<BTreeSet<_>>().len(), 385);
+}
+
+/// The clip falls while sealing is stopped, so each update of the backlog costs several sweeps of the
+/// budget. Whichever fragment has the cheapest ones must not keep spending what the others need.
+#[test]
+fn no_fragment_s_backlog_is_starved_of_the_budget_by_the_others() {
+    for stop_s in 38..46 {
+        let mut scenario = one_unlucky(3, Harm::Pause, stop_s * SECOND, 18 * SECOND);
+        scenario.faults[0].target = Target::Leader;
+        (scenario.greedy, scenario.settings.council_size) = (true, Some(1));
+        (scenario.settings.round_ms, scenario.settings.staleness_bound) = (Some(1000), Some(64));
+        let (mut world, mut passed_over) = (World::new(scenario), [0; 3]);
+        world.watch(move |_, station, what| {
+            if let (StationId(2), Happening::Event(Event::Offered { round, .. })) = (station, what)
+            {
+                passed_over.iter_mut().for_each(|times| *times += 1);
+                passed_over[round.0 as usize % 3] = 0;
+                assert!(passed_over.iter().all(|times| *times <= 6), "{stop_s}: {passed_over:?}");
+            }
+        });
+        world.run_until(200 * SECOND).unwrap();
     }
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::rc::Rc;
 
-use relaywood_proto::{Event, File, MS, Micros, SECOND, StationId, Update, Verdict};
+use relaywood_proto::{Event, File, MS, Micros, SECOND, StationId, Trust, Update, Verdict};
 use relaywood_sim::{Fault, Happening, Harm, Scenario, Target, World};
 
 const ROUND: Micros = 400 * MS;
@@ -77,15 +77,32 @@ fn a_cut_off_station_goes_on_logging_for_forty_sweeps() {
     assert_eq!(lately.collect::<BTreeSet<_>>().len(), 385);
 }
 
-/// The clip falls while sealing is stopped, so each update of the backlog costs several sweeps of the
-/// budget. Whichever fragment has the cheapest ones must not keep spending what the others need.
+/// Sealing stops for 18 s, and the clip falls meanwhile, so that each update of the backlog costs
+/// several sweeps of the budget.
+fn dear_backlog(stop_s: Micros) -> Scenario {
+    let mut scenario = one_unlucky(3, Harm::Pause, stop_s * SECOND, 18 * SECOND);
+    scenario.faults[0].target = Target::Leader;
+    (scenario.greedy, scenario.settings.council_size) = (true, Some(1));
+    (scenario.settings.round_ms, scenario.settings.staleness_bound) = (Some(1000), Some(64));
+    scenario
+}
+
+#[test]
+fn a_trusted_station_s_backlog_drains_at_once_although_the_clip_has_fallen() {
+    for stop_s in 38..46 {
+        let mut world = World::new(dear_backlog(stop_s));
+        world.run_until((stop_s + 18 + 15) * SECOND).unwrap();
+        let oldest = world.record().owed().map(|one| one.at).min();
+        assert!(oldest.is_none_or(|at| at > (stop_s + 18) * SECOND), "{stop_s}: {oldest:?}");
+    }
+}
+
+/// A leaf has little saved. Its cheapest fragment must not keep spending what the others need.
 #[test]
 fn no_fragment_s_backlog_is_starved_of_the_budget_by_the_others() {
     for stop_s in 38..46 {
-        let mut scenario = one_unlucky(3, Harm::Pause, stop_s * SECOND, 18 * SECOND);
-        scenario.faults[0].target = Target::Leader;
-        (scenario.greedy, scenario.settings.council_size) = (true, Some(1));
-        (scenario.settings.round_ms, scenario.settings.staleness_bound) = (Some(1000), Some(64));
+        let mut scenario = dear_backlog(stop_s);
+        scenario.machines[2].trust = Trust::Partial;
         let (mut world, mut passed_over) = (World::new(scenario), [0; 3]);
         world.watch(move |_, station, what| {
             if let (StationId(2), Happening::Event(Event::Offered { round, .. })) = (station, what)

@@ -5,26 +5,33 @@
 //! up to one cap, and pays for its offers by their norm. A parcel is paid for by all of its origins
 //! together, which holds a relay's whole branch to the same rule.
 //!
+//! A trusted origin may also save up for a backlog, which has its full weight until the staleness bound.
+//! Savings are kept as a norm, so they still pay for that backlog if the clip falls while it waits.
+//!
 //! [allowance]: crate::Terms::allowance_steps
 
 use std::collections::BTreeMap;
 
 use crate::{Chain, Entry, Round, StationId, Terms, Verdict};
 
+/// The most sweeps of backlog that a trusted origin may save up for. A longer one drains as it ages.
+const MAX_BACKLOG_SWEEPS: u32 = 32;
+
 /// What an origin is taken to have saved when its last offer did not come this way.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Opening {
     /// Nothing as of its last sealed update, so that it gains nothing by changing parent.
     Empty,
-    /// A whole cap. For trusted branches, so that no repair has to wait for savings.
+    /// All that it may save. For trusted branches, so that no repair has to wait for savings.
     Full,
 }
 
-/// An origin's savings, in sweeps of allowance, just after its offer to `round`.
+/// An origin's savings just after its offer to `round`, and the most that it may save. Both are norms.
 #[derive(Clone, Copy)]
 struct Savings {
     round: Round,
-    sweeps: f64,
+    saved: f64,
+    limit: f64,
 }
 
 #[derive(Default)]
@@ -32,15 +39,14 @@ pub(crate) struct Budgets(BTreeMap<StationId, Savings>);
 
 /// What some origins could spend on one round.
 pub(crate) struct Purse {
-    round: Round,
-    allowance_steps: f64,
-    sweeps: Vec<(StationId, f64)>,
+    grid: f64,
+    savings: Vec<(StationId, Savings)>,
 }
 
 impl Purse {
     /// The greatest norm that it pays for, in grid steps.
     pub fn steps(&self) -> f64 {
-        self.allowance_steps * self.sweeps.iter().map(|(_, sweeps)| sweeps).sum::<f64>()
+        self.savings.iter().map(|(_, savings)| savings.saved).sum::<f64>() / self.grid
     }
 }
 
@@ -62,21 +68,29 @@ impl Budgets {
         opening: Opening,
     ) -> Purse {
         let layout = chain.layout();
-        let allowance_steps = terms.allowance_steps(layout.len(layout.fragment_of(round)));
+        let grid = f64::from(terms.scale.grid);
+        let allowance = grid * terms.allowance_steps(layout.len(layout.fragment_of(round)));
+        let backlog = match opening {
+            Opening::Empty => 0.0,
+            Opening::Full => allowance * f64::from(terms.staleness_bound.min(MAX_BACKLOG_SWEEPS)),
+        };
         // Each fragment is clipped alone, so a sweep's earnings come once for each of its rounds.
-        let most = f64::from(layout.fragments)
-            * (f64::from(terms.cap / terms.scale.grid) / allowance_steps).max(1.0);
-        let saved = |origin| {
+        let most = f64::from(layout.fragments) * (f64::from(terms.cap).max(allowance) + backlog);
+        let savings = |origin| {
             let account = chain.books().ledger.account(origin);
             let sealed = account.map_or(Round(0), |account| account.last_round);
-            let savings = match (self.0.get(&origin), opening) {
-                (Some(known), _) if known.round >= sealed => *known,
-                (_, Opening::Empty) => Savings { round: sealed, sweeps: 0.0 },
-                (_, Opening::Full) => Savings { round, sweeps: most },
+            let unknown = Savings { round: sealed, saved: 0.0, limit: 0.0 };
+            let known = self.0.get(&origin).filter(|known| known.round >= sealed);
+            let before = known.copied().unwrap_or(unknown);
+            // A trusted origin's limit never falls, and it is given whatever the limit rises by.
+            let (limit, gift) = match opening {
+                Opening::Empty => (most, 0.0),
+                Opening::Full => (most.max(before.limit), (most - before.limit).max(0.0)),
             };
-            (origin, (savings.sweeps + round.since(savings.round) as f64).min(most))
+            let earned = allowance * round.since(before.round) as f64;
+            (origin, Savings { round, saved: (before.saved + earned + gift).min(limit), limit })
         };
-        Purse { round, allowance_steps, sweeps: origins.map(saved).collect() }
+        Purse { grid, savings: origins.map(savings).collect() }
     }
 
     /// Has an origin's next purse opened afresh, as a new parent opens it.
@@ -87,10 +101,10 @@ impl Budgets {
     /// Pays for a sum of this norm. Each origin gives up the same share of its savings.
     pub fn spend(&mut self, purse: Purse, norm_steps: f64) {
         let kept = (1.0 - norm_steps / purse.steps()).max(0.0);
-        for (origin, sweeps) in purse.sweeps {
+        for (origin, Savings { round, saved, limit }) in purse.savings {
             // Offers can arrive out of order, and the rounds between them are not earned twice.
             let known = self.0.get(&origin).map_or(Round(0), |known| known.round);
-            self.0.insert(origin, Savings { round: purse.round.max(known), sweeps: sweeps * kept });
+            self.0.insert(origin, Savings { round: round.max(known), saved: saved * kept, limit });
         }
     }
 }

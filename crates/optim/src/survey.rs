@@ -59,16 +59,12 @@ impl Column {
     }
 
     /// The least `x` for which the values up to `x`, plus one for each factor of [`INFLUENCE`] by which
-    /// `x` is above the trusted stations' quantile, reach the quantile's rank. Zero if there are no values.
+    /// `x` is above the trusted stations' quantile, reach the quantile's rank. Zero if they gave none.
     fn quantile(&self, quantile: f32) -> f32 {
-        if self.all.is_empty() {
+        if self.trusted.is_empty() {
             return 0.0;
         }
-        // If no trusted station trains, the others' median is the hardest figure for a liar to move.
-        let anchor = match self.trusted.len() {
-            0 => self.all[rank(0.5, self.all.len()) - 1].0,
-            count => self.trusted[rank(quantile, count) - 1],
-        };
+        let anchor = self.trusted[rank(quantile, self.trusted.len()) - 1];
         let wanted = rank(quantile, self.all.len()) as i32;
         let least = |counted: i32| anchor * INFLUENCE.powi(wanted - counted);
         let under = self.all.partition_point(|&(value, rank)| value < least(rank));
@@ -76,7 +72,7 @@ impl Column {
     }
 }
 
-/// A summary of many stations' samples. Whatever nobody has reported reads as zero.
+/// A summary of many stations' samples. Whatever no trusted station has reported reads as zero.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Survey {
     step_s: Column,

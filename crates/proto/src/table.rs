@@ -137,8 +137,9 @@ impl Table {
         self.rows.values().filter(move |(_, at)| now - at < self.lifetime()).map(|(row, _)| row)
     }
 
-    /// Sums up the stations that are present. The partly trusted ones' samples can be left out.
-    pub fn summary(&self, now: Micros, roster: &Roster, only_trusted: bool) -> Summary {
+    /// Sums up the stations that are present. If no trusted one trains, the others' samples are taken
+    /// at face value, but only by a leader that `has_waited` for a trusted one.
+    pub fn summary(&self, now: Micros, roster: &Roster, has_waited: bool) -> Summary {
         let (mut trusted, mut others, mut queueing) = (Vec::new(), Vec::new(), 0);
         for row in self.present(now).filter(|row| roster.get(row.station).is_some()) {
             if roster.is_trusted(row.station) {
@@ -148,9 +149,13 @@ impl Table {
                 others.push(row.sample);
             }
         }
+        let survey = match has_waited && !trusted.iter().any(|sample| sample.norm > 0.0) {
+            true => Survey::from_iter(others.iter().copied()),
+            false => Survey::new(&trusted, &others),
+        };
         Summary {
             reach: (trusted.len() + others.len()) as u32,
-            survey: Survey::new(&trusted, if only_trusted { &[] } else { &others }),
+            survey,
             queueing: queueing / trusted.len().max(1) as Micros,
         }
     }

@@ -18,8 +18,8 @@ use crate::{
     StationId,
 };
 
-/// How long the first terms wait for a trusted station's norm. After that the others' must do.
-const FIRST_TERMS_WAIT: Micros = 10 * SECOND;
+/// A station whose trainer has given no norm this long after it could start is taken to be only a relay.
+const FIRST_STEP_WAIT: Micros = 10 * SECOND;
 
 /// One term as the root of the tree.
 pub(super) struct Leadership {
@@ -312,9 +312,8 @@ impl Node {
 
     /// What the stations' rows come to.
     pub(super) fn summary(&self) -> Summary {
-        let only_trusted = self.chain.latest_terms().is_none()
-            && self.now - self.census.leading_since < FIRST_TERMS_WAIT;
-        self.table.summary(self.now, self.chain.roster(), only_trusted)
+        let has_waited = self.could_train_at.is_some_and(|at| self.now - at > FIRST_STEP_WAIT);
+        self.table.summary(self.now, self.chain.roster(), has_waited)
     }
 
     /// A council that can reach under a third of the roster would train on those stations' data alone,

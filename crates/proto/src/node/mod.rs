@@ -107,6 +107,8 @@ pub struct Node {
     cadence: Cadence,
     fence: Fence,
     sample: Sample,
+    /// When the trainer could first have begun a step.
+    could_train_at: Option<Micros>,
     relay: Relay,
     /// The number of updates in a usual round.
     usual_entries: usize,
@@ -178,6 +180,7 @@ impl Node {
             cadence: Cadence::new(now, &layout),
             fence: Fence::new(now, first_start),
             sample: Sample::default(),
+            could_train_at: None,
             relay: Relay::default(),
             usual_entries: 0,
             schedule: None,

@@ -209,6 +209,12 @@ impl Node {
     }
 
     pub(super) fn advance_offers(&mut self) {
+        if self.could_train_at.is_none()
+            && self.fence.has_caught_up(&self.chain)
+            && self.replica.is_whole(&self.chain)
+        {
+            self.could_train_at = Some(self.now);
+        }
         if self.is_in_lockstep() {
             return self.offer_step();
         }

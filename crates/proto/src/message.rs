@@ -195,18 +195,19 @@ pub struct Pulse {
 impl Report {
     /// Takes in another branch's report, apart from its rows.
     pub fn merge(&mut self, other: &Report) {
-        fn unite<T: Ord + Copy>(ours: &mut Vec<T>, theirs: &[T]) {
+        fn unite<T: Ord + Copy, K: Eq>(ours: &mut Vec<T>, theirs: &[T], key: fn(&mut T) -> K) {
             ours.extend(theirs);
             ours.sort_unstable();
-            ours.dedup();
+            ours.dedup_by_key(key);
             ours.truncate(MAX_REPORTED);
         }
         self.spoiled |= other.spoiled;
         self.longest_wait = self.longest_wait.max(other.longest_wait);
         self.link_need = self.link_need.max(other.link_need);
-        unite(&mut self.deserted, &other.deserted);
-        unite(&mut self.adopted, &other.adopted);
-        unite(&mut self.accused, &other.accused);
+        unite(&mut self.deserted, &other.deserted, |pair| *pair);
+        // One place for each leaf, or one with many parents would crowd out the rest.
+        unite(&mut self.adopted, &other.adopted, |(leaf, _)| *leaf);
+        unite(&mut self.accused, &other.accused, |station| *station);
     }
 
     fn is_sane(&self) -> bool {
@@ -273,5 +274,20 @@ impl Message {
             }
             _ => true,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_leaf_with_many_parents_does_not_crowd_another_out_of_the_report() {
+        let adoption = |leaf, parent| (StationId(leaf), StationId(parent));
+        let mut report = Report { adopted: vec![adoption(2, 9)], ..Report::default() };
+        for parent in 10..200 {
+            report.merge(&Report { adopted: vec![adoption(1, parent)], ..Report::default() });
+        }
+        assert!(report.adopted.contains(&adoption(2, 9)));
     }
 }

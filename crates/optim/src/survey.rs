@@ -127,7 +127,7 @@ impl Survey {
     }
 
     /// A station sends one update a sweep, or one a step if that takes longer.
-    pub(crate) fn updates_per_sweep(&self, sweep_s: f32) -> f32 {
+    pub fn updates_per_sweep(&self, sweep_s: f32) -> f32 {
         self.step_s.mean_of(|step_s| (sweep_s / step_s).min(1.0))
     }
 

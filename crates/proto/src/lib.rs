@@ -8,7 +8,7 @@
 //! | --- | --- |
 //! | `outbox` | this station's own updates, until each has its verdict |
 //! | `relay` | the unsealed sums heard so far, and each edge's tally |
-//! | `sealer` | on the leader: the next seal |
+//! | `sealer`, `participation` | on the leader: the next seal |
 //! | `table` | each station's latest row, from which the leader picks settings and closes the run |
 //! | `council` | Raft, and how a member returns to it safely |
 //! | `chain`, `replica` | the books and the model, which follow from the seals alone |
@@ -44,6 +44,7 @@ mod message;
 mod node;
 mod order;
 mod outbox;
+mod participation;
 mod plan;
 mod relay;
 mod replica;

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::bound::bounded;
 use crate::ids::{micros, seconds};
 use crate::layout::NOMINAL_BITS;
+use crate::participation::Participation;
 use crate::relay::{Open, Sum};
 use crate::replica::{Fragment, Replica};
 use crate::schedule::MAX_PERIOD;
@@ -82,6 +83,7 @@ pub(crate) struct Sealer {
     busy_at: Micros,
     /// The last round that had a higher cap, or may have had under another leader.
     cap_fell_at: Round,
+    participation: Participation,
 }
 
 impl Sealer {
@@ -104,6 +106,7 @@ impl Sealer {
             fed_at: now,
             busy_at: now,
             cap_fell_at: chain.horizon(),
+            participation: Participation::default(),
         }
     }
 
@@ -221,8 +224,8 @@ impl Sealer {
         };
         if fed || seal.terms.is_some() && self.is_coasting(now, desk.settings, conditions.survey) {
             let previous = self.tip.books().marks[id.index()].step;
-            let updates =
-                manifest.iter().filter(|entry| entry.verdict == Verdict::Full).count() as u32;
+            let expected = conditions.survey.updates_per_sweep(conditions.sweep_s);
+            let updates = self.participation.count(&manifest, self.tip.roster(), expected);
             let gathered = tune::Gathered { sum: &vector.0, unit: seal.unit(), updates };
             let step = tune::step(&conditions, &previous, &before.params, gathered);
             seal.step = Some(bounded(

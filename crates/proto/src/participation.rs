@@ -1,0 +1,34 @@
+//! Counting a round's updates, from which the optimiser learns how many stations are taking part.
+//!
+//! Too high a count lowers the rate, as it means that a backlog has arrived. A partly trusted station
+//! can name any number of empty updates. So each counts once a round, and a token bucket holds them all
+//! to a little over what as many honest stations would send.
+
+use crate::{Entry, Roster, Verdict};
+
+/// The partly trusted stations may together count for this many times their expected share.
+const HEADROOM: f32 = 1.25;
+
+#[derive(Default)]
+pub(crate) struct Participation {
+    tokens: f32,
+}
+
+impl Participation {
+    /// How many of a round's updates count. A typical station sends `expected` to each round.
+    pub fn count(&mut self, manifest: &[Entry], roster: &Roster, expected: f32) -> u32 {
+        let (mut trusted, mut others) = (0, 0);
+        for offer in manifest.chunk_by(|a, b| a.id.origin == b.id.origin) {
+            let full = offer.iter().filter(|entry| entry.verdict == Verdict::Full).count() as u32;
+            match roster.is_trusted(offer[0].id.origin) {
+                true => trusted += full,
+                false => others += full.min(1),
+            }
+        }
+        let leaves = roster.iter().filter(|(id, _)| !roster.is_trusted(*id)).count() as f32;
+        self.tokens = (self.tokens + HEADROOM * expected * leaves).min(2.0 * leaves);
+        let others = others.min(self.tokens as u32);
+        self.tokens -= others as f32;
+        trusted + others
+    }
+}

@@ -100,7 +100,7 @@ pub struct Bulletin {
     pub elapsed_ms: u64,
     /// How many stations are in each of [`Condition::ALL`].
     pub conditions: [u32; Condition::ALL.len()],
-    /// The mean loss, without the highest and the lowest tenth, so that a few cannot set it.
+    /// The mean loss, without the highest and the lowest tenth or station, so that a few cannot set it.
     /// Zero if no trainer gives its loss.
     pub loss: f32,
     /// All the trainers' steps together.
@@ -191,7 +191,8 @@ impl Bulletin {
             training.extend((condition != Condition::Idle).then_some(vitals));
         }
         losses.sort_by(f64::total_cmp);
-        let middle = &losses[losses.len() / 10..losses.len() - losses.len() / 10];
+        let outer = (losses.len() / 10).max(usize::from(losses.len() > 2));
+        let middle = &losses[outer..losses.len() - outer];
         Bulletin {
             elapsed_ms,
             conditions,
@@ -230,5 +231,7 @@ mod tests {
         let bulletin = Bulletin::of(0, well.chain([(Condition::Silent, Some(vitals(9.0)))]));
         assert_eq!((bulletin.loss, bulletin.steps_per_s), (2.0, 20.0));
         assert_eq!(bulletin.conditions, [10, 0, 0, 0, 0, 0, 1]);
+        let few = [2.0, 2.0, 1e30].map(|loss| (Condition::Well, Some(vitals(loss))));
+        assert_eq!(Bulletin::of(0, few.into_iter()).loss, 2.0);
     }
 }

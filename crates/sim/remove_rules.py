@@ -46,7 +46,7 @@ def search(copy: Path, seeds: int, threads: int) -> str:
         return " ".join([*options, run.stdout.splitlines()[0]]) if run.returncode else ""
 
     def directed() -> str:
-        test = cargo("test", "--no-fail-fast", "--test=council", "--test=rules", "--test=repair")
+        test = cargo("test", "--no-fail-fast", "--test=council", "--test=rules", "--test=repair", *REPORTS)
         failed = re.findall(r"thread '(\w+)'.* panicked at .*\n(.*)", test.stdout)
         if test.returncode and not failed:
             sys.exit(test.stderr)

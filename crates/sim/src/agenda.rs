@@ -28,6 +28,7 @@ pub(crate) enum Action {
     Inject(Box<Fault>),
     /// Have the operator change a station's trust.
     ChangeTrust(StationId),
+    EndTraining(Micros),
     /// Copy every disk, for a later fault to put back.
     CopyDisks,
 }

@@ -1,5 +1,6 @@
-//! A partly trusted station that lies. Its node is honest, and its parcels are changed on the way out.
+//! A partly trusted station that lies. Its node is honest, and its messages are changed on the way out.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rand::Rng;
@@ -27,17 +28,24 @@ pub enum Attack {
     TwoParents,
     /// Its second parent hears nothing from it but copies of parcels, some for later rounds.
     Ambush,
+    /// It gives every relay a false account of itself, and never says that it has drained. Each figure
+    /// is a millionth of the truth, the truth, or a million times it, as the seed's digits in base 3 say.
+    Misreport,
+    /// With each ping it offers as many empty updates as it may, even once training is over.
+    Pad,
 }
 
 impl Attack {
     /// Every attack.
-    pub const ALL: [Attack; 6] = [
+    pub const ALL: [Attack; 8] = [
         Attack::Inflate,
         Attack::Overreach,
         Attack::Forge,
         Attack::Repeat,
         Attack::TwoParents,
         Attack::Ambush,
+        Attack::Misreport,
+        Attack::Pad,
     ];
 }
 
@@ -47,6 +55,10 @@ pub(crate) struct Plot {
     offered: Vec<Arc<[Entry]>>,
     /// The connection to the second parent, the edge that it copies, and when to attach.
     shadow: Option<(End, EdgeId, Option<Micros>)>,
+    /// The connections to all other relays, and when each was dialled.
+    pub(crate) audience: BTreeMap<StationId, (End, Micros)>,
+    /// How many updates it has made up.
+    pub(crate) invented: u32,
 }
 
 impl World {
@@ -61,6 +73,8 @@ impl World {
                 self.witness(me, Happening::Sent { link, message: &copy, bytes: 0, backlog: 0 })?;
                 self.copy_to_second_parent(me, link.peer(), &copy);
             }
+            Some(Attack::Misreport) => self.misreport(me, message),
+            Some(Attack::Pad) => self.pad(me, link, message)?,
             Some(attack) => self.falsify(me, attack, message),
             None => {}
         }

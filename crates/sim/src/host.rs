@@ -182,7 +182,9 @@ impl World {
             Input::Step if self.record.phase == Phase::Drain => {}
             Input::Step => {
                 let step = self.scenario.machines[me.index()].step;
-                process.trainer.step(&mut process.node, reading, trainer::sample(now, step));
+                let sample =
+                    trainer::sample(if self.scenario.steady_norms { 0 } else { now }, step);
+                process.trainer.step(&mut process.node, reading, sample);
                 self.agenda.add(now + step, Action::Step(me, host.starts));
             }
         }

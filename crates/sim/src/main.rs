@@ -19,6 +19,9 @@ struct Arguments {
     /// Draw runs in which the council's seats move while its members crash and forget.
     #[arg(long, global = true)]
     upheaval: bool,
+    /// Draw runs whose training ends during the faults, while stations are away.
+    #[arg(long, global = true, conflicts_with = "upheaval")]
+    ending: bool,
 }
 
 #[derive(Subcommand)]
@@ -48,8 +51,12 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let Arguments { command, upheaval } = Arguments::parse();
-    let draw: Draw = if upheaval { Scenario::draw_upheaval } else { Scenario::draw };
+    let Arguments { command, upheaval, ending } = Arguments::parse();
+    let draw: Draw = match (upheaval, ending) {
+        (true, _) => Scenario::draw_upheaval,
+        (_, true) => Scenario::draw_ending,
+        _ => Scenario::draw,
+    };
     let passed = match command {
         Command::Run { count, from, threads, max_failures } => {
             let threads = threads.or(std::thread::available_parallelism().ok());

@@ -17,6 +17,10 @@ pub struct Operator {
     pub changes_of_trust: Vec<(Micros, StationId)>,
     /// Whether a majority of the council is lost after the storm, so that a new one must be founded.
     pub refounds: bool,
+    /// Whether the planned time runs out during the storm.
+    pub ends_in_storm: bool,
+    /// When an order to finish is given, and how much longer it lets training go on.
+    pub new_ends: Vec<(Micros, Micros)>,
 }
 
 impl Operator {
@@ -27,13 +31,13 @@ impl Operator {
             changes_of_trust.push((dice.random_range(0..scenario.calm_at), station));
         }
         changes_of_trust.retain(|(_, id)| scenario.liar.is_none_or(|(liar, _)| liar != *id));
-        Operator { changes_of_trust, refounds: dice.random() }
+        Operator { changes_of_trust, refounds: dice.random(), ..Operator::default() }
     }
 }
 
 impl World {
     /// Brings the leader an order, if there is a leader and the order makes sense. It may be lost.
-    fn order(&mut self, change: impl Fn(&[Station]) -> Change) -> Checked {
+    pub(crate) fn order(&mut self, change: impl Fn(&[Station]) -> Change) -> Checked {
         let (now, leaders) = (self.now(), self.resolve(&Target::Leader));
         let Some(&leader) = leaders.first() else { return Ok(()) };
         let Some(process) = self.process(leader).filter(|p| p.paused_until <= now) else {

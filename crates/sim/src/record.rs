@@ -50,6 +50,8 @@ pub struct Record {
     pub seals: Vec<Sealed>,
     /// Whether the latest happening added a seal.
     sealed_just_now: bool,
+    /// The stations that the closing seal gave up on, once there has been one.
+    pub undrained: Option<Vec<StationId>>,
     liar: Option<StationId>,
     council: Vec<StationId>,
     have_sat: BTreeSet<StationId>,
@@ -66,6 +68,7 @@ impl Record {
             updates: BTreeMap::new(),
             seals: Vec::new(),
             sealed_just_now: false,
+            undrained: None,
             liar: scenario.liar.map(|(liar, _)| liar),
             have_sat: council.iter().copied().collect(),
             council,
@@ -98,14 +101,26 @@ impl Record {
         self.liar == Some(id)
     }
 
+    /// Enters an update that the liar has made up. Nobody can tell it from one that it has logged.
+    pub(crate) fn make_up(&mut self, id: UpdateId) {
+        let Some(model) = self.updates.values().next() else { return };
+        let update = Update { id, ..model.update.clone() };
+        self.updates.insert(id, Accepted { update, at: self.now, destroyed: false, fate: None });
+    }
+
     pub(crate) fn has_sat(&self, id: StationId) -> bool {
         self.have_sat.contains(&id)
+    }
+
+    /// Whether the station's updates are owed verdicts: it is honest, and no closing seal has named it.
+    pub(crate) fn is_owed_to(&self, id: StationId) -> bool {
+        !self.is_liar(id) && !self.undrained.as_ref().is_some_and(|named| named.contains(&id))
     }
 
     /// The updates that are owed a verdict.
     pub fn owed(&self) -> impl Iterator<Item = &Accepted> {
         let waiting = self.updates.values().filter(|one| one.fate.is_none() && !one.destroyed);
-        waiting.filter(|one| !self.is_liar(one.update.id.origin))
+        waiting.filter(|one| self.is_owed_to(one.update.id.origin))
     }
 
     pub(crate) fn enter(&mut self, now: Micros, station: StationId, what: &Happening) -> Checked {
@@ -166,6 +181,10 @@ impl Record {
                     self.tally.council_changes += 1;
                 }
                 Amendment::Order(_) => self.tally.orders += 1,
+                Amendment::Close { undrained } => {
+                    self.undrained = Some(undrained.clone());
+                    self.tally.given_up += undrained.len() as u64;
+                }
                 Amendment::Bench(_) => self.tally.benchings += 1,
                 _ => {}
             }
@@ -206,6 +225,8 @@ pub struct Tally {
     pub refused: u64,
     /// Updates that were never sealed, because their only copy was destroyed.
     pub lost_with_disk: u64,
+    /// Stations that a closing seal named as not drained.
+    pub given_up: u64,
     /// Times that a fault struck a station.
     pub faults: u64,
     /// Disks rolled back, wiped or gone for good.
@@ -232,6 +253,7 @@ impl AddAssign for Tally {
         self.down_weighted += other.down_weighted;
         self.refused += other.refused;
         self.lost_with_disk += other.lost_with_disk;
+        self.given_up += other.given_up;
         self.faults += other.faults;
         self.disks_lost += other.disks_lost;
         self.elections += other.elections;

@@ -52,6 +52,8 @@ pub struct Scenario {
     pub as_bytes: bool,
     /// Whether all trainers push one way, as hard as they may.
     pub greedy: bool,
+    /// Whether the trainers' norms stay as they are. If not, they double or halve every five seconds.
+    pub steady_norms: bool,
     /// A partly trusted station that lies, and how.
     pub liar: Option<(StationId, Attack)>,
     /// The operator, if the run has one.
@@ -96,6 +98,7 @@ impl Scenario {
             drift_ppm: 50,
             as_bytes: true,
             greedy: false,
+            steady_norms: false,
             liar: None,
             operator: None,
             faults: Vec::new(),
@@ -124,7 +127,7 @@ impl Scenario {
         scenario.draw_machines(dice);
         scenario.draw_settings(dice, long);
         scenario.draw_conditions(dice);
-        let attack = pick(dice, &Attack::ALL);
+        let attack = pick(dice, &Attack::ALL[..6]);
         let suspect = scenario.machines.iter().position(|machine| machine.trust == Trust::Partial);
         scenario.liar = suspect.filter(|_| dice.random()).map(|id| (StationId(id as u32), attack));
         // An operator's run stops at its planned time, so that must not come in the storm.
@@ -134,6 +137,10 @@ impl Scenario {
         // It is drawn last, so that each seed keeps the other faults that it has always had.
         if dice.random_ratio(1, 4) {
             scenario.faults.push(Fault::draw_slow_sync(dice, scenario.calm_at));
+        }
+        if scenario.liar.is_none() && scenario.operator.is_none() && dice.random() {
+            let attack = pick(dice, &Attack::ALL[6..]);
+            scenario.liar = suspect.map(|id| (StationId(id as u32), attack));
         }
         scenario
     }
@@ -205,7 +212,7 @@ impl Scenario {
     }
 }
 
-fn pick<T: Copy>(dice: &mut Dice, options: &[T]) -> T {
+pub(crate) fn pick<T: Copy>(dice: &mut Dice, options: &[T]) -> T {
     *options.choose(dice).expect("there are options")
 }
 

@@ -56,6 +56,9 @@ impl World {
         for (at, id) in scenario.operator.iter().flat_map(|operator| &operator.changes_of_trust) {
             agenda.add(*at, Action::ChangeTrust(*id));
         }
+        for (at, after) in scenario.operator.iter().flat_map(|operator| &operator.new_ends) {
+            agenda.add(*at, Action::EndTraining(*after));
+        }
         World {
             dice: Dice::seed_from_u64(scenario.seed ^ 0x776f_726c),
             network: Network::new(&scenario),
@@ -157,6 +160,7 @@ impl World {
             Action::Start(id) => return self.start(id),
             Action::Inject(fault) => return self.inject(*fault),
             Action::ChangeTrust(id) => return self.change_trust(id),
+            Action::EndTraining(after) => return self.end_training(after),
             Action::CopyDisks => self.copy_disks(),
         }
         Ok(())

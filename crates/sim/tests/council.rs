@@ -30,7 +30,7 @@ fn demoting(member: u32, stations: u32, seats: u32) -> Scenario {
     let mut scenario = Scenario { calm_at: CALM_AT, ..Scenario::quiet(stations, 1) };
     scenario.settings.council_size = Some(seats);
     let changes_of_trust = vec![(5 * SECOND, StationId(member))];
-    scenario.operator = Some(Operator { changes_of_trust, refounds: false });
+    scenario.operator = Some(Operator { changes_of_trust, ..Operator::default() });
     scenario
 }
 

@@ -29,6 +29,13 @@ fn the_first_upheavals_keep_every_promise() {
     assert!(tally.council_changes > 200 && tally.disks_lost > 200, "gone soft: {tally:?}");
 }
 
+#[test]
+fn the_first_endings_keep_every_promise() {
+    let failed = |seed, violation| panic!("ending {seed}: {violation}");
+    let tally = sweep(Scenario::draw_ending, 0..200, 2, failed);
+    assert!(tally.orders > 50 && tally.given_up > 20, "gone soft: {tally:?}");
+}
+
 /// Seeds that once failed. `journal/what-the-simulator-found.md` says why.
 #[test]
 fn the_seeds_that_found_bugs_still_pass() {

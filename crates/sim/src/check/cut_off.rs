@@ -24,6 +24,8 @@ pub struct CutOff {
     exiles: Vec<Exile>,
     /// The updates that were accepted behind a partition.
     delayed: Vec<UpdateId>,
+    /// Whether training ends during the faults, after which nobody accepts anything.
+    training_stops: bool,
 }
 
 impl CutOff {
@@ -34,6 +36,7 @@ impl CutOff {
         CutOff {
             exiles: scenario.machines.iter().map(|m| exile(m.step)).collect(),
             delayed: Vec::new(),
+            training_stops: scenario.operator.as_ref().is_some_and(|one| one.ends_in_storm),
         }
     }
 }
@@ -52,7 +55,7 @@ impl Exile {
 
 impl Checker for CutOff {
     fn see(&mut self, record: &Record, station: StationId, what: &Happening) -> Checked {
-        if record.is_liar(station) {
+        if record.is_liar(station) || self.training_stops {
             return Ok(());
         }
         let (now, exile) = (record.now, &mut self.exiles[station.index()]);

@@ -1,12 +1,14 @@
 //! One checker for each promise. None of them believes a node's own counters.
 
 mod bounded;
+mod close;
 mod cut_off;
 mod exactly_once;
 mod honest;
 mod norm_bound;
 pub(crate) mod progress;
 mod same_model;
+mod settings;
 mod staleness;
 
 use relaywood_proto::{Node, StationId};
@@ -66,6 +68,8 @@ pub(crate) fn all(scenario: &Scenario) -> Vec<Box<dyn Checker>> {
         Box::new(same_model::SameModel::new(scenario)),
         Box::new(norm_bound::NormBound::new(scenario)),
         Box::new(cut_off::CutOff::new(scenario)),
+        Box::new(close::Close::default()),
+        Box::new(settings::Settings),
         Box::new(progress::Smooth::default()),
         Box::new(bounded::Bounded::new(scenario)),
         Box::new(honest::Honest::new(scenario)),

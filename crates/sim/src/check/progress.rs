@@ -105,6 +105,14 @@ impl Checker for Smooth {
     }
 }
 
+/// Training is over, at every station.
+pub fn is_over(world: &World) -> Checked {
+    for (id, node) in world.honest_nodes() {
+        require!(node.is_over(), "training never ends at station {id}");
+    }
+    Ok(())
+}
+
 /// The run has closed, at every station.
 pub fn has_closed(world: &World) -> Checked {
     for (id, node) in world.honest_nodes() {

@@ -1,0 +1,38 @@
+//! The run closes only when everyone has drained, unless the operator has ordered it to finish. The
+//! closing seal then names every station that still held an accepted update.
+
+use relaywood_proto::{Amendment, Change, Event, StationId};
+
+use super::{Checked, Checker, require};
+use crate::{Happening, Record};
+
+const PROMISE: &str = "close";
+
+#[derive(Default)]
+pub struct Close {
+    finish_ordered: bool,
+}
+
+impl Checker for Close {
+    fn see(&mut self, record: &Record, station: StationId, what: &Happening) -> Checked {
+        if let Happening::Event(Event::Accepted(update)) = what {
+            let is_late = record.undrained.is_some() && record.is_owed_to(station);
+            require!(!is_late, "{} was accepted after the close", update.id);
+        }
+        for amendment in record.fresh_seal().iter().flat_map(|sealed| &sealed.seal.amendments) {
+            match amendment {
+                Amendment::Order(order) => {
+                    self.finish_ordered |= matches!(order.change, Change::Finish { .. });
+                }
+                Amendment::Close { undrained } => {
+                    let may_close = undrained.is_empty() || self.finish_ordered;
+                    require!(may_close, "the run gave up on {undrained:?} without an order");
+                    let owed = record.owed().next().map(|accepted| accepted.update.id);
+                    require!(owed.is_none(), "the run closed without {owed:?}, and did not say so");
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,88 @@
+//! The close of a run, when a station is away or lies.
+
+use relaywood_proto::{MS, Micros, SECOND, StationId, Trust};
+use relaywood_sim::{Attack, Fault, Harm, Operator, Scenario, Target, World};
+
+const CUT_OFF: Harm = Harm::Partition { inward: true, outward: true };
+
+/// A run whose fifteen seconds of training end while the faults go on.
+fn short_run(stations: u32, seed: u64) -> Scenario {
+    let operator = Some(Operator { ends_in_storm: true, ..Operator::default() });
+    let mut scenario =
+        Scenario { seed, operator, calm_at: 1000 * SECOND, ..Scenario::quiet(stations, 4) };
+    scenario.settings.planned_s = 15.0;
+    scenario
+}
+
+fn fault(from_s: Micros, until_s: Micros, target: Target, harm: Harm) -> Fault {
+    Fault { at: from_s * SECOND, span: (until_s - from_s) * SECOND, target, harm }
+}
+
+fn station(id: u32) -> Target {
+    Target::Stations(vec![StationId(id)])
+}
+
+/// Runs until then, and gives the stations that the closing seal names, if there has been one.
+fn closing_by(world: &mut World, time_s: Micros) -> Option<Vec<u32>> {
+    world.run_until(time_s * SECOND).unwrap();
+    Some(world.record().undrained.as_ref()?.iter().map(|id| id.0).collect())
+}
+
+#[test]
+fn a_relay_that_pauses_does_not_stand_in_for_a_station_that_is_away() {
+    for seed in 0..4 {
+        let mut scenario = short_run(32, seed);
+        scenario.faults =
+            vec![fault(12, 40, station(31), CUT_OFF), fault(25, 27, Target::Relay, Harm::Pause)];
+        let mut world = World::new(scenario);
+        assert_eq!(closing_by(&mut world, 39), None);
+        assert_eq!(closing_by(&mut world, 60), Some(vec![]));
+    }
+}
+
+#[test]
+fn a_leaf_with_many_parents_does_not_stand_in_for_one_either() {
+    let mut scenario = short_run(12, 0);
+    scenario.machines[11].trust = Trust::Partial;
+    scenario.liar = Some((StationId(11), Attack::Misreport));
+    scenario.faults = vec![fault(12, 40, station(10), CUT_OFF)];
+    assert_eq!(closing_by(&mut World::new(scenario), 39), None);
+}
+
+#[test]
+fn after_finish_the_closing_seal_names_who_had_not_drained_and_nobody_else() {
+    let mut scenario = short_run(12, 0);
+    scenario.faults =
+        vec![fault(12, 100, station(11), CUT_OFF), fault(22, 100, station(10), CUT_OFF)];
+    let mut world = World::new(scenario);
+    assert_eq!(closing_by(&mut world, 30), None);
+    world.end_training(0).unwrap();
+    assert_eq!(closing_by(&mut world, 40), Some(vec![11]));
+}
+
+#[test]
+fn a_station_that_had_drained_is_named_if_it_has_trained_again_since() {
+    let mut scenario = short_run(12, 0);
+    scenario.faults = vec![fault(12, 22, station(11), CUT_OFF)];
+    let mut world = World::new(scenario);
+    world.run_until(20 * SECOND).unwrap();
+    // It hears the order and trains again, but its rows no longer get out.
+    let mute = Harm::Partition { inward: false, outward: true };
+    world.end_training(5 * SECOND).unwrap();
+    world.run_until(20 * SECOND + 20 * MS).unwrap();
+    world.inject(fault(20, 50, station(10), mute)).unwrap();
+    assert_eq!(closing_by(&mut world, 49), Some(vec![10]));
+}
+
+#[test]
+fn a_liar_that_keeps_offering_cannot_hold_a_finished_run_open() {
+    let mut scenario = short_run(6, 0);
+    scenario.machines[5].trust = Trust::Partial;
+    scenario.liar = Some((StationId(5), Attack::Pad));
+    let mut world = World::new(scenario);
+    assert_eq!(closing_by(&mut world, 20), None);
+    world.end_training(0).unwrap();
+    assert_eq!(closing_by(&mut world, 65), Some(vec![5]));
+    let seals = &world.record().seals;
+    assert!(seals.iter().any(|sealed| sealed.at > 50 * SECOND && !sealed.manifest.is_empty()));
+}

@@ -4,6 +4,7 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
+use relaywood_proto::Books;
 use tabwriter::TabWriter;
 
 /// `folder` itself, or if it is a lab's, the first of its stations' folders that holds `needed`.
@@ -30,6 +31,20 @@ pub fn with_columns(write: impl FnOnce(&mut dyn Write) -> Result<()>) -> Result<
         write(&mut out)?;
         Ok(out.flush()?)
     })
+}
+
+/// What to say of the stations that the closing seal names, if it names any.
+pub fn undrained_warning<'a>(names: impl Iterator<Item = &'a str>) -> Option<String> {
+    let names = names.collect::<Vec<_>>().join(", ");
+    let warning = "Updates that they had accepted may have no verdict";
+    (!names.is_empty())
+        .then(|| format!("These stations had not drained at the close: {names}. {warning}."))
+}
+
+/// [`undrained_warning`], from a station's books.
+pub fn undrained_in(books: &Books) -> Option<String> {
+    let stations = books.mandate.undrained.iter().filter_map(|id| books.roster.get(*id));
+    undrained_warning(stations.map(|station| &*station.name))
 }
 
 /// A span of time, in the unit that suits it.

@@ -11,7 +11,7 @@ use clap::Args;
 use relaywood_proto::Condition;
 use relaywood_station::monitor::{ADDRESS_FILE, DEFAULT_ADDRESS, Overview, Row};
 
-use crate::output::{duration, first_few, station_folder, with_columns};
+use crate::output::{duration, first_few, station_folder, undrained_warning, with_columns};
 
 /// How long to wait for the other stations' notes.
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -99,6 +99,13 @@ fn summary(out: &mut dyn Write, overview: &Overview, url: &str) -> io::Result<()
     overview.ailment.iter().try_for_each(|why| writeln!(out, "WARNING\tthere, {why}"))?;
     if !overview.complete {
         writeln!(out, "WARNING\tsome stations' notes have yet to arrive, so they seem silent")?;
+    }
+    if overview.closed {
+        writeln!(out, "closed\tthe model is final")?;
+    }
+    let undrained = overview.stations.iter().filter(|row| overview.undrained.contains(&row.id));
+    if let Some(warning) = undrained_warning(undrained.map(|row| &*row.name)) {
+        writeln!(out, "WARNING\t{warning}")?;
     }
     let leader = overview.leader.map_or("nobody in reach".into(), |id| format!("station {id}"));
     let period = duration(overview.round_ms / 1e3);

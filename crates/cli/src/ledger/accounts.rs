@@ -9,7 +9,7 @@ use relaywood_station::record::SealedSequences;
 use serde_json::json;
 
 use super::{Ledger, range};
-use crate::output::first_few;
+use crate::output::{first_few, undrained_in};
 
 impl Ledger {
     /// The totals of every origin, or the incarnations of one.
@@ -21,6 +21,7 @@ impl Ledger {
     ) -> Result<()> {
         let (books, as_of) = (&saved.books, saved.seal.round);
         if !self.json {
+            undrained_in(books).iter().try_for_each(|warning| writeln!(out, "{warning}"))?;
             writeln!(out, "The ledger as of round {as_of}, this station's latest checkpoint.\n")?;
             writeln!(
                 out,
@@ -37,6 +38,7 @@ impl Ledger {
                 let line = json!({
                     "station": id, "name": name, "as_of": as_of, "updates": updates,
                     "last_round": last_round, "incarnations": sequences,
+                    "undrained": books.mandate.undrained.contains(&id),
                 });
                 writeln!(out, "{line}")?;
                 continue;

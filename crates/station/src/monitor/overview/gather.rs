@@ -38,6 +38,8 @@ impl Sources {
             round_ms: 1e3 * seconds(status.period),
             elapsed_s: chain.elapsed_ms() as f64 / 1e3,
             planned_s: self.genesis.settings.planned_s,
+            closed: status.closed,
+            undrained: status.undrained,
             staleness_bound: terms.map(|terms| terms.staleness_bound),
             refuse_after: terms.map(|terms| terms.refuse_after),
             updates: Verdicts::in_books(chain.books()),

@@ -28,6 +28,10 @@ pub struct Overview {
     pub elapsed_s: f64,
     /// How long training is meant to take.
     pub planned_s: f32,
+    /// Whether the run has closed, and its model is final.
+    pub closed: bool,
+    /// The stations that had not drained when it closed. Updates that they hold have had no verdict.
+    pub undrained: Vec<StationId>,
     /// Updates older than this many sweeps are down-weighted.
     pub staleness_bound: Option<u32>,
     /// Updates older than this many sweeps are refused.

@@ -46,7 +46,8 @@ def search(copy: Path, seeds: int, threads: int) -> str:
         return " ".join([*options, run.stdout.splitlines()[0]]) if run.returncode else ""
 
     def directed() -> str:
-        test = cargo("test", "--no-fail-fast", "--test=council", "--test=rules", "--test=repair", *REPORTS)
+        names = ["council", "rules", "repair", "close", "misreport"]
+        test = cargo("test", "--no-fail-fast", *(f"--test={name}" for name in names))
         failed = re.findall(r"thread '(\w+)'.* panicked at .*\n(.*)", test.stdout)
         if test.returncode and not failed:
             sys.exit(test.stderr)
@@ -55,7 +56,8 @@ def search(copy: Path, seeds: int, threads: int) -> str:
     build = cargo("build")
     if build.returncode:
         sys.exit(build.stderr)
-    return sweep(FIRST_SEEDS) or directed() or sweep(seeds, "--upheaval") or sweep(seeds)
+    first = sweep(FIRST_SEEDS) or sweep(FIRST_SEEDS, "--ending")
+    return first or directed() or sweep(seeds, "--upheaval") or sweep(seeds)
 
 
 def main() -> None:

@@ -283,7 +283,7 @@ fn finish(mut operator: Operator, after: Option<Duration>) -> Result<()> {
     println!(
         "The run has closed. `relaywood run` writes model.safetensors in each station's folder."
     );
-    crate::output::undrained_in(operator.books()).inspect(|warning| println!("{warning}"));
+    crate::output::undrained_in(&operator.books()).inspect(|warning| println!("{warning}"));
     Ok(())
 }
 

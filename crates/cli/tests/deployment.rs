@@ -202,6 +202,18 @@ fn the_roster_changes_while_training_goes_on() {
 }
 
 #[test]
+fn a_finish_names_the_station_that_was_away() {
+    let mut site = Site::found(&["ash"], &["nat"], "1h");
+    ["ash", "nat"].into_iter().for_each(|name| site.start(name));
+    site.see_training(&["ash", "nat"]);
+    site.kill("nat");
+    let warning = "had not drained at the close: nat.";
+    assert!(site.ok("finish op").contains(warning));
+    site.check_ending();
+    assert!(site.log("ash").contains(warning) && site.ok("ledger ash").contains(warning));
+}
+
+#[test]
 fn a_new_council_carries_on_and_an_old_member_that_returns_follows_it() {
     let relays = ["ash", "beech", "cedar", "damson", "elm"];
     let mut site = Site::found(&relays, &["nat"], "1h");

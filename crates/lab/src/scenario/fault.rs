@@ -64,6 +64,8 @@ pub enum Attack {
     Garbage,
     /// Stays connected, and relays nothing.
     Drop,
+    /// Trains honestly, and reports a step time, loop, norm and delays that are far too large.
+    Misreport,
 }
 
 /// Whom a fault strikes. It is resolved when the fault starts.

@@ -1,7 +1,7 @@
 //! The attacks. A hostile station runs the honest code, and what it sends is changed on the way out,
 //! after all of its own checks. So only the receivers can stop it.
 //!
-//! Every attack changes parcels and seals. None lies to Raft, which does not claim to survive that.
+//! Every attack changes parcels, seals or reports. None lies to Raft, which does not claim to survive that.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Mutex, PoisonError};
@@ -9,9 +9,10 @@ use std::sync::{Arc, Mutex, PoisonError};
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
+use relaywood_optim::Sample;
 use relaywood_proto::{
-    Chain, Entry, Lane, Link, Message, Packed, Parcel, Remainder, Round, StationId, UpdateId,
-    Vector, Verdict,
+    Chain, Entry, Lane, Link, Message, Packed, Parcel, Ping, Remainder, Report, Round, SECOND,
+    StationId, UpdateId, Vector, Verdict,
 };
 use relaywood_station::{Outgoing, Tap};
 
@@ -70,6 +71,9 @@ impl Tap for Attacker {
             (Attack::Replay, Message::Sealed { .. }) => {
                 out.push(Outgoing::Message(message.clone()))
             }
+            (Attack::Misreport, Message::Ping(Ping { as_child: Some((_, report)), .. })) => {
+                self.misreport(report)
+            }
             _ => {}
         }
         out.push(Outgoing::Message(message));
@@ -80,6 +84,14 @@ impl Attacker {
     pub fn new(me: StationId, seed: u64, switch: Switch) -> Attacker {
         let rng = StdRng::seed_from_u64(seed ^ u64::from(me.0) << 32);
         Attacker { me, switch, rng, spent: BTreeMap::new(), sent: VecDeque::new() }
+    }
+
+    fn misreport(&self, report: &mut Report) {
+        for row in report.rows.iter_mut().filter(|row| row.station == self.me) {
+            row.sample = Sample { step_s: 1e6, loop_s: 1e6, norm: 1e6, ..row.sample };
+            row.queueing = u32::MAX;
+        }
+        (report.longest_wait, report.link_need) = (3600 * SECOND, 3600 * SECOND);
     }
 
     /// Reverses the sum, and makes it as long as its origins have earned since they were last named.

@@ -28,7 +28,7 @@ pub enum Attack {
     TwoParents,
     /// Its second parent hears nothing from it but copies of parcels, some for later rounds.
     Ambush,
-    /// It gives every relay a false account of itself, and never says that it has drained. Each figure
+    /// It gives every relay a false account of itself, and lies about who has drained. Each figure
     /// is a millionth of the truth, the truth, or a million times it, as the seed's digits in base 3 say.
     Misreport,
     /// With each ping it offers as many empty updates as it may, even once training is over.

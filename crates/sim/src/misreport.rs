@@ -13,16 +13,17 @@ impl World {
     pub(crate) fn misreport(&mut self, me: StationId, message: &mut Message) {
         let Message::Ping(Ping { as_child: Some((edge, report)), .. }) = message else { return };
         let factor = |digit| [1e-6, 1.0, 1e6][(self.scenario.seed / 3u64.pow(digit) % 3) as usize];
+        let forges = self.scenario.seed % 7 == 6;
         for row in &mut report.rows {
             let sample = &mut row.sample;
             sample.step_s *= factor(0);
             sample.loop_s *= factor(1);
             sample.norm *= factor(2);
             sample.loss *= factor(3);
-            (row.drained, row.queueing) = (false, u32::MAX);
+            (row.drained, row.queueing) = (row.drained && forges, u32::MAX);
         }
-        // On one seed in seven it also says that every other station has drained.
-        if let Some(own) = report.rows.first().copied().filter(|_| self.scenario.seed % 7 == 6) {
+        // On one seed in seven it wants the run to close early, and says that all the others have drained.
+        if let Some(own) = report.rows.first().copied().filter(|_| forges) {
             let others = self.ids().filter(|id| *id != me);
             let drained = |station| Row { station, drained: true, round: own.round + 1000, ..own };
             report.rows.extend(others.map(drained));

@@ -42,7 +42,8 @@ fn a_relay_that_pauses_does_not_stand_in_for_a_station_that_is_away() {
 
 #[test]
 fn a_leaf_with_many_parents_does_not_stand_in_for_one_either() {
-    let mut scenario = short_run(12, 0);
+    // On this seed the liar's figures are true, and it speaks for the others.
+    let mut scenario = short_run(12, 13);
     scenario.machines[11].trust = Trust::Partial;
     scenario.liar = Some((StationId(11), Attack::Misreport));
     scenario.faults = vec![fault(12, 40, station(10), CUT_OFF)];

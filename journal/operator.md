@@ -31,6 +31,8 @@ verdict, and final models differ. So the council seals a `Close`, after the time
 been named for a while. It does that by itself only if the whole roster is present. Giving up on a
 station that is away breaks the promise to it, so only the operator's `finish` may.
 
+Counting who was present turned out to be unsound: see [counting-by-identity.md](counting-by-identity.md).
+
 ## Recovery
 
 - *A new genesis from the survivor's state* is the simplest: the run's digest changes, so the old council

@@ -69,7 +69,11 @@ def same_everywhere(run: Run) -> Finding:
 
 
 def _closing_round(run: Run) -> int:
-    closing = (n for n, seal in reversed(run.seals.items()) if "Close" in seal["amendments"])
+    closing = (
+        number
+        for number, seal in reversed(run.seals.items())
+        if any("Close" in amendment for amendment in seal["amendments"])
+    )
     return next(closing, max(run.seals, default=0))
 
 

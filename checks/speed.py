@@ -200,8 +200,9 @@ def sealed_pace(run: Run) -> Finding:
         allowed_per_s = sum(min(run.plan.stations[s].steps_per_s, 1 / ROUND_S) for s in spared)
         if spared and end_s - begin_s > 10 * ROUND_S:
             count = (np.isin(origins, spared) & (begin_s <= times) & (times < end_s)).sum()
-            found.figures[fault.name] = share = round(count / allowed_per_s / (end_s - begin_s), 2)
-            breach = f"{fault.name}: bystanders had {share} of their updates sealed"
+            share = float(count / allowed_per_s / (end_s - begin_s))
+            found.figures[fault.name] = round(share, 2)
+            breach = f"{fault.name}: bystanders had {share:.2f} of their updates sealed"
             found.require(share >= LEAST_SEALED, breach)
     return found
 

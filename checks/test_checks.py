@@ -233,7 +233,7 @@ def bystanders_slow_down(run):
         story["lives"] = [{"notes": notes}]
 
 
-@caught_by(speed.sealed_pace, "bystanders had 0.0 of their updates sealed")
+@caught_by(speed.sealed_pace, "bystanders had 0.00 of their updates sealed")
 def trainers_step_on_while_nothing_is_sealed(run):
     fault, run.plan = run.faults[0], replace(run.plan, repair_s=0.5)
     for line in (line for story in run.stories for line in story["books"]):

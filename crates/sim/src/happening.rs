@@ -3,7 +3,7 @@
 use std::fmt;
 
 use relaywood_proto::{
-    Entry, Event, File, FragmentId, Link, Message, Micros, Remainder, Round, Verdict,
+    Cut, Entry, Event, File, FragmentId, Link, Message, Micros, Remainder, Round, Verdict,
 };
 
 use crate::Harm;
@@ -34,6 +34,15 @@ pub enum Happening<'a> {
     DiskLost(Micros),
     /// The operator made it the founder of a new council.
     Refounded,
+    /// Its node asked for an update, and its trainer had work for one.
+    Worked {
+        /// What the node asked for.
+        cut: Cut,
+        /// The steps that have ended since the fragment's last update.
+        steps: u32,
+        /// The length of a round, as the station knows it. If that has just changed, the longer.
+        round: Micros,
+    },
     /// Its trainer handed over an update's fragment, base and values.
     Cut(FragmentId, Round, &'a [i32]),
     /// Its node reported something.
@@ -76,6 +85,9 @@ impl fmt::Display for Happening<'_> {
         match self {
             Happening::Cut(fragment, base, _) => {
                 write!(f, "Cut fragment {} base {base}", fragment.0)
+            }
+            Happening::Worked { cut, steps, .. } => {
+                write!(f, "Worked {steps} steps: mass {} backlog {}", cut.mass, cut.backlog)
             }
             Happening::Event(event) => write_event(f, event),
             Happening::Linked(link, true) => write!(f, "Connected {}", name(*link)),

@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use rand::Rng;
-use relaywood_proto::{Link, Message, Micros, Node, NodeConfig, Output, StationId, Ticket, Write};
+use relaywood_proto::{
+    Cut, Event, Link, Message, Micros, Node, NodeConfig, Output, StationId, Ticket, Write,
+};
 
 use crate::agenda::Action;
 use crate::check::{Checked, Violation};
@@ -39,6 +41,8 @@ pub(crate) struct Process {
     /// The earliest `Wake` that is on the agenda.
     wake_at: Micros,
     spins: u32,
+    /// The length of a round when the node last asked for an update.
+    period: Micros,
 }
 
 pub(crate) enum Input {
@@ -90,6 +94,7 @@ impl World {
             busy_until: 0,
             wake_at: Micros::MAX,
             spins: 0,
+            period: 0,
         }));
         self.witness(me, Happening::Started)?;
         self.give(me, Input::Step);
@@ -223,12 +228,16 @@ impl World {
     }
 
     fn drain(&mut self, me: StationId) -> Checked {
+        // Going through hundreds of fragments is dear, so it is done only when the node's books move.
+        let mut inspects = self.record.layout.fragments <= 3;
         while let Some(output) = self.process(me).and_then(|process| process.node.poll_output()) {
+            inspects |=
+                matches!(output, Output::Event(Event::Applied { .. } | Event::Restored { .. }));
             let due = self.take_ambush(&output);
             self.carry_out(me, output)?;
             due.map_or(Ok(()), |fault| self.strike(&fault, &[me]))?;
         }
-        self.inspect(me)
+        if inspects { self.inspect(me) } else { Ok(()) }
     }
 
     fn carry_out(&mut self, me: StationId, output: Output) -> Checked {
@@ -240,17 +249,22 @@ impl World {
             }
             Output::Send(link, message) => self.send(me, link, message),
             Output::Write(ticket, write) => self.write(me, ticket, write),
-            Output::Cut(cut) => {
-                let now = self.agenda.now();
-                let Some(process) = &mut self.hosts[me.index()].process else { return Ok(()) };
-                let Some((base, values)) = process.trainer.cut(cut, &mut self.dice) else {
-                    return Ok(());
-                };
-                process.node.handle_update(process.clock.read(now), cut, base, values.clone());
-                self.witness(me, Happening::Cut(cut.fragment, base, &values))
-            }
+            Output::Cut(cut) => self.cut(me, cut),
             Output::Event(event) => self.witness(me, Happening::Event(&event)),
         }
+    }
+
+    fn cut(&mut self, me: StationId, cut: Cut) -> Checked {
+        let now = self.agenda.now();
+        let Some(process) = &mut self.hosts[me.index()].process else { return Ok(()) };
+        let period = process.node.status().period;
+        let round = period.max(std::mem::replace(&mut process.period, period));
+        let Some((steps, base, values)) = process.trainer.cut(cut, &mut self.dice) else {
+            return Ok(());
+        };
+        process.node.handle_update(process.clock.read(now), cut, base, values.clone());
+        self.witness(me, Happening::Worked { cut, steps, round })?;
+        self.witness(me, Happening::Cut(cut.fragment, base, &values))
     }
 
     fn dial(&mut self, me: StationId, peer: StationId) -> Checked {

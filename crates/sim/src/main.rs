@@ -1,11 +1,13 @@
-//! Runs ranges of seeds, and replays one.
+//! Runs ranges of seeds, replays one, and runs a simulated day.
 
 use std::io::Write;
+use std::ops::Range;
 use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::{Parser, Subcommand};
-use relaywood_sim::{Draw, Scenario, World, sweep};
+use relaywood_proto::SECOND;
+use relaywood_sim::{Draw, Scenario, Violation, World, soak, sweep};
 
 // A seventh of a run's time went to the system's allocator.
 #[global_allocator]
@@ -22,11 +24,16 @@ struct Arguments {
     /// Draw runs whose training ends during the faults, while stations are away.
     #[arg(long, global = true, conflicts_with = "upheaval")]
     ending: bool,
+    /// Draw only models of tens or hundreds of fragments, which ordinary seeds seldom have.
+    #[arg(long, global = true, conflicts_with_all = ["upheaval", "ending"])]
+    many_fragments: bool,
 }
 
 #[derive(Subcommand)]
 enum Command {
     /// Runs a range of seeds, and lists those that break a promise.
+    ///
+    /// The exit status is 1 if any gives a wrong answer, and 3 if some only stall.
     Run {
         /// How many seeds.
         count: u64,
@@ -38,7 +45,7 @@ enum Command {
         threads: Option<std::num::NonZeroUsize>,
         /// Stop after this many failures.
         #[arg(long, default_value_t = 20)]
-        max_failures: u64,
+        max_failures: usize,
     },
     /// Runs one seed, and prints what happens: seconds, station, happening.
     Replay {
@@ -48,16 +55,30 @@ enum Command {
         #[arg(long)]
         traffic: bool,
     },
+    /// Runs a model of 385 fragments while half of the stations crash each hour, and fails if any log
+    /// or queue grows.
+    Soak {
+        /// The simulated time.
+        #[arg(long, default_value_t = 24, value_parser = clap::value_parser!(i64).range(6..=240))]
+        hours: i64,
+        /// How many stations.
+        #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u32).range(2..))]
+        stations: u32,
+        /// The seed.
+        #[arg(long, default_value_t = 0)]
+        seed: u64,
+    },
 }
 
 fn main() -> ExitCode {
-    let Arguments { command, upheaval, ending } = Arguments::parse();
-    let draw: Draw = match (upheaval, ending) {
-        (true, _) => Scenario::draw_upheaval,
-        (_, true) => Scenario::draw_ending,
+    let Arguments { command, upheaval, ending, many_fragments } = Arguments::parse();
+    let draw: Draw = match () {
+        _ if upheaval => Scenario::draw_upheaval,
+        _ if ending => Scenario::draw_ending,
+        _ if many_fragments => Scenario::draw_many_fragments,
         _ => Scenario::draw,
     };
-    let passed = match command {
+    let violations = match command {
         Command::Run { count, from, threads, max_failures } => {
             let threads = threads.or(std::thread::available_parallelism().ok());
             run(
@@ -67,24 +88,52 @@ fn main() -> ExitCode {
                 max_failures,
             )
         }
-        Command::Replay { seed, traffic } => replay(draw(seed), traffic),
+        Command::Replay { seed, traffic } => {
+            replay(draw(seed), traffic).err().into_iter().collect()
+        }
+        Command::Soak { hours, stations, seed } => {
+            run_soak(Scenario::soak(seed, stations, 385, hours * 3600 * SECOND))
+                .err()
+                .into_iter()
+                .collect()
+        }
     };
-    if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+    match violations.iter().map(Violation::is_stall).min() {
+        None => ExitCode::SUCCESS,
+        Some(false) => ExitCode::FAILURE,
+        Some(true) => ExitCode::from(3),
+    }
 }
 
-fn run(draw: Draw, seeds: std::ops::Range<u64>, threads: usize, max_failures: u64) -> bool {
-    let (began, mut failures) = (Instant::now(), 0);
+fn run(draw: Draw, seeds: Range<u64>, threads: usize, max_failures: usize) -> Vec<Violation> {
+    let (began, mut violations) = (Instant::now(), Vec::new());
     let tally = sweep(draw, seeds, threads, |seed, violation| {
-        println!("seed {seed}: {violation}");
-        failures += 1;
-        failures < max_failures
+        let kind = if violation.is_stall() { "stall" } else { "wrong answer" };
+        println!("seed {seed}: {kind}: {violation}");
+        violations.push(violation);
+        violations.len() < max_failures
     });
+    let stalls = violations.iter().filter(|violation| violation.is_stall()).count();
+    let (wrong, took) = (violations.len() - stalls, began.elapsed());
     println!("{tally:?}");
-    println!("{} passed, {failures} failed, in {:.0?}", tally.runs, began.elapsed());
-    failures == 0
+    println!("{} passed, {wrong} gave wrong answers, {stalls} stalled, in {took:.0?}", tally.runs);
+    violations
 }
 
-fn replay(scenario: Scenario, traffic: bool) -> bool {
+fn run_soak(scenario: Scenario) -> Result<(), Violation> {
+    let began = Instant::now();
+    let result = soak(scenario).and_then(|(tally, sizes)| {
+        println!("{sizes}{tally:?}");
+        sizes.check()
+    });
+    match &result {
+        Ok(()) => println!("Nothing grew, in {:.0?}", began.elapsed()),
+        Err(violation) => println!("{violation}"),
+    }
+    result
+}
+
+fn replay(scenario: Scenario, traffic: bool) -> Result<(), Violation> {
     print(format_args!("{scenario}"));
     let mut world = World::new(scenario);
     world.watch(move |now, station, happening| {
@@ -95,7 +144,7 @@ fn replay(scenario: Scenario, traffic: bool) -> bool {
     let result = world.run();
     world.nodes().for_each(|(id, node)| print(format_args!("end s{id} {:?}", node.status())));
     print(format_args!("{result:?} in phase {:?}", world.record().phase));
-    result.is_ok()
+    result.map(drop)
 }
 
 /// Prints a line, and leaves quietly if the reader has gone, as `head` does.

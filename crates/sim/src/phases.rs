@@ -8,7 +8,11 @@ use crate::{Happening, Phase, Tally, World};
 
 /// How long the cluster gets for each step. It is what the lab gives a real run to drain.
 const DEADLINE: Micros = 60 * SECOND;
+/// With many fragments it gets this many sweeps, as it does with three and the longest rounds.
+const DEADLINE_SWEEPS: Micros = 20;
 const STEADY_SWEEPS: u64 = 12;
+/// The steady spell of a model with many fragments is cut short, but never to under two sweeps.
+const MOST_STEADY_ROUNDS: u64 = 100;
 
 impl World {
     /// Runs the scenario to its end.
@@ -31,7 +35,8 @@ impl World {
 
         self.record.phase = Phase::Steady;
         let sweep = u64::from(self.record.layout.fragments);
-        let last = self.record.round() + STEADY_SWEEPS * sweep;
+        let last =
+            self.record.round() + (STEADY_SWEEPS * sweep).min(MOST_STEADY_ROUNDS.max(2 * sweep));
         self.await_calm(|world| progress::has_sealed(world, last))?;
 
         if self.scenario.operator.is_some() {
@@ -74,9 +79,11 @@ impl World {
 
     /// Runs until `goal` is met. If time runs out, its last complaint is the violation.
     pub(crate) fn await_calm(&mut self, goal: impl Fn(&World) -> Checked) -> Checked {
-        let deadline = self.now() + DEADLINE;
+        let settings = &self.scenario.settings;
+        let sweep = MS * Micros::from(settings.round_ms.unwrap_or(0) * settings.layout.fragments);
+        let deadline = self.now() + DEADLINE.max(DEADLINE_SWEEPS * sweep);
         while goal(self).is_err() && self.now() < deadline {
-            self.run_until(self.now() + 250 * MS)?;
+            self.run_until(self.now() + (sweep / 12).max(250 * MS))?;
         }
         goal(self)
     }

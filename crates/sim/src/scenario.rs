@@ -110,6 +110,10 @@ impl Scenario {
 
     /// The scenario of a seed.
     pub fn draw(seed: u64) -> Scenario {
+        Scenario::draw_with_few_fragments(seed).rarely_split()
+    }
+
+    pub(crate) fn draw_with_few_fragments(seed: u64) -> Scenario {
         let dice = &mut Dice::seed_from_u64(seed);
         let stations = match dice.random_range(0..20) {
             0 => dice.random_range(1..=2),

@@ -13,6 +13,8 @@ struct Work {
     running: Option<Round>,
     /// The oldest among the steps that have ended since the last cut.
     done: Option<Round>,
+    /// How many those steps are.
+    steps: u32,
 }
 
 pub(crate) struct Trainer {
@@ -31,7 +33,9 @@ impl Trainer {
     /// station's trainer, it keeps the weights that it has of a fragment that is catching up.
     pub fn step(&mut self, node: &mut Node, reading: Micros, sample: Sample) {
         if self.work.iter().all(|work| work.running.is_some()) {
-            self.work.iter_mut().for_each(|work| work.done = work.done.or(work.running));
+            for work in &mut self.work {
+                (work.done, work.steps) = (work.done.or(work.running), work.steps + 1);
+            }
             node.handle_sample(reading, sample);
         }
         for (fragment, work) in self.layout.fragment_ids().zip(&mut self.work) {
@@ -39,9 +43,10 @@ impl Trainer {
         }
     }
 
-    /// The base and the values of an update, if there is work for one.
-    pub fn cut(&mut self, cut: Cut, dice: &mut Dice) -> Option<(Round, Vec<i32>)> {
+    /// The steps in an update, its base and its values, if there is work for one.
+    pub fn cut(&mut self, cut: Cut, dice: &mut Dice) -> Option<(u32, Round, Vec<i32>)> {
         let base = self.work[cut.fragment.index()].done.take()?;
+        let steps = std::mem::take(&mut self.work[cut.fragment.index()].steps);
         let len = self.layout.len(cut.fragment);
         let longest = if self.greedy {
             cut.cap.min(100.0 * cut.scale.clip)
@@ -50,7 +55,7 @@ impl Trainer {
         };
         let most = (0.999 * longest / cut.scale.grid / (len as f32).sqrt()) as i32;
         let value = |_| if self.greedy { most } else { dice.random_range(-most..=most) };
-        Some((base, (0..len).map(value).collect()))
+        Some((steps, base, (0..len).map(value).collect()))
     }
 }
 

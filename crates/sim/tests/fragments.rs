@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use relaywood_proto::{Event, File, MS, Micros, SECOND, StationId, Trust, Update, Verdict};
-use relaywood_sim::{Fault, Happening, Harm, Scenario, Target, World};
+use relaywood_sim::{Fault, Happening, Harm, Scenario, Target, World, soak};
 
 const ROUND: Micros = 400 * MS;
 
@@ -114,4 +114,12 @@ fn no_fragment_s_backlog_is_starved_of_the_budget_by_the_others() {
         });
         world.run_until(200 * SECOND).unwrap();
     }
+}
+
+/// The short form of `relaywood-sim soak`: a tenth of the fragments, for 130 sweeps.
+#[test]
+fn no_log_or_queue_grows_under_churn() {
+    let (tally, sizes) = soak(Scenario::soak(0, 4, 38, 2000 * SECOND)).unwrap();
+    assert!(tally.faults > 5, "{tally:?}");
+    sizes.check().unwrap_or_else(|violation| panic!("{violation}\n{sizes}"));
 }

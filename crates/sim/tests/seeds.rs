@@ -36,6 +36,13 @@ fn the_first_endings_keep_every_promise() {
     assert!(tally.orders > 50 && tally.given_up > 20, "gone soft: {tally:?}");
 }
 
+#[test]
+fn the_first_models_of_many_fragments_keep_every_promise() {
+    let failed = |seed, violation| panic!("many fragments {seed}: {violation}");
+    let tally = sweep(Scenario::draw_many_fragments, 0..12, 2, failed);
+    assert!(tally.rounds > 12 * 500, "gone soft: {tally:?}");
+}
+
 /// Seeds that once failed. `journal/what-the-simulator-found.md` says why.
 #[test]
 fn the_seeds_that_found_bugs_still_pass() {
@@ -45,7 +52,7 @@ fn the_seeds_that_found_bugs_still_pass() {
         186, 14026, 12070, 25971, 29165, 40627, 46984, 54710, 43711, 64859, 32244, 33009, 38821,
         55220, 71080, 626, 48079, 3214, 6370, 32419, 41216, 42907, 70462, 14581, 115831, 144591,
         153853, 166442, 182504, 197340, 197701, 311395, 90287, 97662, 168681, 186917, 106939,
-        199614, 333040, 336390, 470406, 499534, 548989,
+        199614, 333040, 336390, 470406, 499534, 548989, 50710915,
     ];
     for seed in seeds {
         run_seed(Scenario::draw, seed)

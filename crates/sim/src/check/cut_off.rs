@@ -2,7 +2,7 @@
 
 use relaywood_proto::{Event, Micros, SECOND, StationId, UpdateId};
 
-use super::{Checked, Checker, require};
+use super::{Checked, Checker, Violation, progress, require};
 use crate::{Happening, Harm, Record, Scenario};
 
 const PROMISE: &str = "cut off";
@@ -48,7 +48,10 @@ impl Exile {
         let working =
             self.accepted_at.is_some() && self.settled_at.is_some_and(|at| at + SECOND > from);
         let judged = working && self.excused_until < from && from + self.patience < now.min(until);
-        require!(!judged || self.accepted_at > Some(from), "station {station} stopped accepting");
+        if judged && self.accepted_at <= Some(from) {
+            let detail = format!("station {station} stopped accepting while it was cut off");
+            return Err(Violation::new(progress::PROMISE, detail));
+        }
         Ok(())
     }
 }

@@ -1,6 +1,7 @@
 //! One checker for each promise. None of them believes a node's own counters.
 
 mod bounded;
+mod checkpoints;
 mod close;
 mod cut_off;
 mod exactly_once;
@@ -10,6 +11,7 @@ pub(crate) mod progress;
 mod same_model;
 mod settings;
 mod staleness;
+mod weight;
 
 use relaywood_proto::{Node, StationId};
 
@@ -28,6 +30,11 @@ pub struct Violation {
 impl Violation {
     pub(crate) fn new(promise: &'static str, detail: String) -> Violation {
         Violation { promise, detail }
+    }
+
+    /// Whether something only took too long. Everything else counts as a wrong answer.
+    pub fn is_stall(&self) -> bool {
+        [progress::PROMISE, checkpoints::PROMISE].contains(&self.promise)
     }
 }
 
@@ -65,6 +72,7 @@ pub(crate) fn all(scenario: &Scenario) -> Vec<Box<dyn Checker>> {
     vec![
         Box::new(exactly_once::ExactlyOnce::default()),
         Box::new(staleness::Staleness::new(scenario)),
+        Box::new(weight::Weight::new(scenario)),
         Box::new(same_model::SameModel::new(scenario)),
         Box::new(norm_bound::NormBound::new(scenario)),
         Box::new(cut_off::CutOff::new(scenario)),
@@ -72,6 +80,7 @@ pub(crate) fn all(scenario: &Scenario) -> Vec<Box<dyn Checker>> {
         Box::new(settings::Settings),
         Box::new(progress::Smooth::default()),
         Box::new(bounded::Bounded::new(scenario)),
+        Box::new(checkpoints::Checkpoints::default()),
         Box::new(honest::Honest::new(scenario)),
     ]
 }

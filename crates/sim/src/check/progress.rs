@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use relaywood_proto::{Event, Micros, Round, StationId, UpdateId};
 
-use super::{Checked, Checker, require};
+use super::{Checked, Checker, Violation, require};
 use crate::{Happening, Phase, Record, World};
 
-const PROMISE: &str = "progress";
+pub(super) const PROMISE: &str = "progress";
 
 /// Every station that runs has had a verdict, for each fragment, on an update that it accepted after
 /// `since` and made from a model no older than that.
@@ -38,6 +38,16 @@ pub fn serves_everyone(world: &World, since: Micros) -> Checked {
 /// Every update that was accepted by `time`, and still exists, has had its verdict.
 pub fn has_drained(world: &World, time: Micros) -> Checked {
     let owed = world.record().owed().find(|accepted| accepted.at <= time);
+    if let Some(origin) = owed.map(|accepted| accepted.update.id.origin) {
+        // An update that its origin no longer holds is not late but lost.
+        let due = world.record().owed().filter(|one| one.update.id.origin == origin).count();
+        if let Some(held) = world.node(origin).map(|node| node.status().waiting as usize)
+            && held < due
+        {
+            let detail = format!("station {origin} holds {held} of its {due} unsealed updates");
+            return Err(Violation::new("exactly once", detail));
+        }
+    }
     require!(
         owed.is_none(),
         "{} waits for ever",

@@ -1,0 +1,63 @@
+//! However slow a disk is, it comes to the books and to every fragment in turn.
+
+use std::collections::BTreeMap;
+
+use relaywood_proto::{Event, File, Micros, SECOND, StationId};
+
+use super::{Checked, Checker, require};
+use crate::{Happening, Phase, Record};
+
+pub(super) const PROMISE: &str = "checkpoints";
+/// A file is saved every ten seconds at most, so a change may wait this long on any disk.
+const PATIENCE: Micros = 20 * SECOND;
+/// Beyond that, it may wait while the disk has time to save all of the files this many times.
+const LAPS: u64 = 3;
+
+#[derive(Default)]
+struct Disk {
+    saves: u64,
+    /// The files that have changed since they were saved: when they first did, and `saves` at the time.
+    changed: BTreeMap<File, (Micros, u64)>,
+}
+
+#[derive(Default)]
+pub struct Checkpoints {
+    disks: BTreeMap<StationId, Disk>,
+    /// The latest time at which any disk may still have been slow.
+    unsteady_at: Micros,
+}
+
+impl Checker for Checkpoints {
+    fn see(&mut self, record: &Record, station: StationId, what: &Happening) -> Checked {
+        let file = match *what {
+            Happening::Started => {
+                self.disks.remove(&station);
+                return Ok(());
+            }
+            Happening::Wrote { file: file @ (File::Books | File::Fragment(_)), .. } => {
+                let disk = self.disks.entry(station).or_default();
+                disk.saves += 1;
+                disk.changed.remove(&file);
+                return Ok(());
+            }
+            Happening::Event(Event::Applied { .. }) => File::Books,
+            Happening::Event(Event::Stepped { round, .. }) => {
+                File::Fragment(record.layout.fragment_of(*round))
+            }
+            _ => return Ok(()),
+        };
+        if matches!(record.phase, Phase::Storm | Phase::Recovery) {
+            self.unsteady_at = record.now;
+        }
+        let disk = self.disks.entry(station).or_default();
+        let (since, saves_then) = *disk.changed.entry(file).or_insert((record.now, disk.saves));
+        let laps = (disk.saves - saves_then) / u64::from(record.layout.fragments + 1);
+        let excused_until = if laps < LAPS { since.max(self.unsteady_at) } else { since };
+        require!(
+            record.now - excused_until <= PATIENCE,
+            "station {station} has not saved its {file:?} for {} s",
+            (record.now - since) / SECOND
+        );
+        Ok(())
+    }
+}

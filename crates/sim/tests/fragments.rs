@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use relaywood_proto::{Event, File, MS, Micros, SECOND, StationId, Trust, Update, Verdict};
-use relaywood_sim::{Fault, Happening, Harm, Scenario, Target, World, soak};
+use relaywood_sim::{Fault, Happening, Harm, Loss, Scenario, Target, World, soak};
 
 const ROUND: Micros = 400 * MS;
 
@@ -121,5 +121,27 @@ fn no_fragment_s_backlog_is_starved_of_the_budget_by_the_others() {
 fn no_log_or_queue_grows_under_churn() {
     let (tally, sizes) = soak(Scenario::soak(0, 4, 38, 2000 * SECOND)).unwrap();
     assert!(tally.faults > 5, "{tally:?}");
-    sizes.check().unwrap_or_else(|violation| panic!("{violation}\n{sizes}"));
+    println!("{sizes}");
+    sizes.check().unwrap();
+}
+
+/// Only the member with the slow disk has the whole log. The other two, just restarted, must not keep
+/// raising the term before it has had time to win.
+#[test]
+fn a_member_with_a_slow_disk_is_given_time_to_be_elected() {
+    for sync in [1500 * MS, 3000 * MS] {
+        let mut scenario = one_unlucky(1, Harm::SlowSync(sync), 5 * SECOND, 300 * SECOND);
+        let leader = Target::Stations(vec![StationId(0)]);
+        let others = Target::Stations(vec![StationId(1), StationId(2)]);
+        scenario.faults[0].target = leader;
+        let harm = Harm::Crash { loss: Loss::Unsynced, silent: false };
+        scenario.faults.push(Fault { at: 15 * SECOND, span: 15 * SECOND, target: others, harm });
+        let mut world = World::new(scenario);
+        world.run_until(14 * SECOND).unwrap();
+        assert_eq!(world.resolve(&Target::Leader), [StationId(0)]);
+        world.run_until(30 * SECOND).unwrap();
+        let stopped_at = world.record().round();
+        world.run_until(150 * SECOND).unwrap();
+        assert!(world.record().round() > stopped_at + 50, "no leader, with syncs of {sync} µs");
+    }
 }

@@ -14,16 +14,27 @@ pub(super) const HEARTBEAT_TICKS: usize = 2;
 /// Members stand for election one after another, this many ticks apart, so votes are seldom split.
 const STAGGER_TICKS: usize = 3;
 const MIN_TIMEOUT: Micros = 220 * MS;
+const MOST_DOUBLINGS: u32 = 4;
 
 pub(super) struct Timer {
     ticked_at: Micros,
     last_leader: Option<StationId>,
     leaderless_since: Option<Micros>,
+    /// How many times we have given up on an election since there was last a leader.
+    given_up: u32,
 }
 
 impl Timer {
     pub fn new(now: Micros) -> Timer {
-        Timer { ticked_at: now, last_leader: None, leaderless_since: None }
+        Timer { ticked_at: now, last_leader: None, leaderless_since: None, given_up: 0 }
+    }
+
+    /// Whether to give up on an election that has lasted for `waited`. Asking again spoils it, and the
+    /// only possible winner may have a far slower disk than ours, so each wait is twice the last.
+    pub fn gives_up(&mut self, waited: Micros, timeout: Micros) -> bool {
+        let gives_up = waited > (8 * timeout) << self.given_up.min(MOST_DOUBLINGS);
+        self.given_up += u32::from(gives_up);
+        gives_up
     }
 }
 
@@ -33,6 +44,9 @@ impl Council {
         self.timer.last_leader = leader.or(self.timer.last_leader);
         self.timer.leaderless_since =
             leader.is_none().then(|| self.timer.leaderless_since.unwrap_or(now));
+        if leader.is_some() {
+            self.timer.given_up = 0;
+        }
         let sync = self.writes.usual_sync().min(SECOND);
         let measured = 2 * around.round_trip + 3 * sync + 50 * MS;
         // If elections keep failing, something is slower than was measured.

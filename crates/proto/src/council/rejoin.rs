@@ -254,7 +254,7 @@ impl Council {
             }
             Rejoin::Behind { since, .. } if standing.led => *since = now,
             // Whoever had the floor's log has gone.
-            Rejoin::Behind { since, .. } if now - *since > 8 * timeout => {
+            Rejoin::Behind { since, .. } if self.timer.gives_up(now - *since, timeout) => {
                 self.nonce = self.nonce.wrapping_add(1);
                 self.rejoin = Rejoin::Asking(Inquiry::new(now, self.nonce));
             }

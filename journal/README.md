@@ -37,6 +37,7 @@ are from the code of the time. [results.md](results.md) has the latest ones.
 **Hostile stations**
 
 - [sponsors.md](sponsors.md): why a partly trusted station no longer waits at a repair
+- [strangers-and-bounds.md](strangers-and-bounds.md): idle callers, decoding, and the size of the record
 - [norm-bound.md](norm-bound.md), [budgets.md](budgets.md) and [flip-defence.md](flip-defence.md)
 
 **Scale, and real models**

@@ -31,9 +31,30 @@ The formula in [lab.md](../docs/lab.md#the-delivery-bound) was fixed before the 
 three large runs all broke it. The machine was overloaded, but each showed a real weakness too, such as
 partly trusted leaves that offered nothing for a minute while their sponsors kept changing.
 
-Its weak point is that it uses the *longest* round of the run. One stall that stretches a round to a
-second raises harrowgate's bound from about 4 s to about 29 s, for the whole run. Read it beside
-`delivery_ms`.
+## Seeing a slow protocol
+
+The bound first used the *longest* round of the run, so whatever slowed the rounds loosened it too. And `bystanders` counted
+only steps, which never wait. Every check held in `one-bad-link.toml`, which seals about a quarter of its rounds.
+
+The round now [comes from the scenario](../docs/lab.md#the-expected-round). We expected that to be enough, and it was not:
+the bound allows a round for each hop, twice over, and `delivery` still held in `one-bad-link.toml`. The rate of sealed updates is
+what catches it. These are shares of the expected rate, from one run each on a machine with a load of 15 to 70 on 32 cores:
+
+| scenario | outside faults | in the worst fault |
+| --- | --- | --- |
+| one-bad-link | 82% | **27%** |
+| demo | 100% | too short to judge |
+| outages, hostile, hostile-leader | 100 to 101% | 100% |
+| harrowgate and repairs, with 128 stations | 100 to 101% | 100 to 101% |
+| deep, with 128 stations | 123% | 108% |
+| starved | 125% | no fault |
+| starved, with a pause, a lost leader and churn | 122% | 121% |
+| lag, for 200 s | 164% | no fault |
+| large-many, with 12 stations | 153% | too few to judge |
+
+The expected round errs on the long side where links or latency set it. The first version compared a fault with the usual rate or the
+expected one, whichever was less, as the check of steps does. That would have let `lag` lose half of its updates unseen, so a fault is now
+compared with the usual rate alone. The limits of 80% and one half were fixed before these runs.
 
 ## Two things that the lab got wrong
 

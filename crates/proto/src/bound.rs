@@ -11,6 +11,9 @@ const STEP_SHARE: f32 = 0.5;
 /// The share of a limit that is aimed for, so that rounding cannot cross it.
 const LEEWAY: f32 = 0.99;
 
+/// Even with the bound lifted, no step is so long that the weights could overflow.
+const LONGEST: f32 = 1e15;
+
 /// All that a round's sum will ever move the weights, momentum included.
 fn reach(step: &Step, sum: &Vector, unit: f32) -> f64 {
     f64::from(step.reach()) * f64::from(unit) * sum.norm()
@@ -23,10 +26,13 @@ pub(crate) fn bounded(
     (sum, unit): (&Vector, f32),
     norm_bound: f32,
 ) -> Step {
+    let norm_bound = norm_bound.min(LONGEST);
     let mut step = if step.is_sane() { step } else { Step::default() };
     let (reach, limit) = (reach(&step, sum, unit), f64::from(LEEWAY * norm_bound));
     if reach > limit {
         step = step.slowed((limit / reach) as f32);
+    } else if reach.is_nan() {
+        step = step.slowed(0.0);
     }
     for _ in 0..8 {
         if params.stride(&step, &sum.0, unit) <= LEEWAY * STEP_SHARE * norm_bound {
@@ -44,17 +50,45 @@ pub(crate) fn check_reach(seal: &Seal, sum: &Vector, norm_bound: f32) -> Result<
     if step.is_sane() && norm <= limit { Ok(()) } else { Err(Rejection::TooLarge { norm, limit }) }
 }
 
-/// Returns how far the weights moved.
+/// Returns how far the weights moved, if `steps` sealed steps could have moved them that far.
 pub(crate) fn check_move(
-    before: &Params,
-    after: &Params,
+    (before, after): (&Params, &Params),
+    steps: u64,
     norm_bound: f32,
 ) -> Result<f32, Rejection> {
-    let (moved, limit) = (distance(before.weights(), after.weights()), STEP_SHARE * norm_bound);
-    // Storing a weight rounds it, which matters if the bound is tiny.
-    let rounding = || after.weights().iter().map(|w| w * w).sum::<f32>().sqrt() * f32::EPSILON;
-    if moved > limit && moved > limit + rounding() {
-        return Err(Rejection::TooLarge { norm: moved.into(), limit: limit.into() });
+    let moved = distance(before.weights(), after.weights());
+    let (norm, limit) = (f64::from(moved), steps as f64 * f64::from(STEP_SHARE * norm_bound));
+    // Storing a weight rounds it, which matters if the bound is tiny. No state on the way was longer
+    // than this, and `after` has no say in it.
+    let longest = || before.weights().iter().map(|w| f64::from(*w).powi(2)).sum::<f64>().sqrt();
+    let rounding = || steps as f64 * (longest() + limit) * f64::from(f32::EPSILON);
+    if moved.is_finite() && (moved == 0.0 || norm <= limit || norm <= limit + rounding()) {
+        Ok(moved)
+    } else {
+        Err(Rejection::TooLarge { norm, limit })
     }
-    Ok(moved)
+}
+
+pub(crate) fn check_finite(params: &Params) -> Result<(), Rejection> {
+    let is_finite = params.tensors().into_iter().flatten().all(|value| value.is_finite());
+    if is_finite { Ok(()) } else { Err(Rejection::Malformed("a state that is not finite")) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_move_to_a_nan_or_an_infinity_is_within_any_bound() {
+        let at = |weight| Params::new(vec![weight, 1.0]);
+        for norm_bound in [1.0, f32::INFINITY] {
+            assert_eq!(check_move((&at(0.0), &at(1.0)), 2, norm_bound), Ok(1.0));
+            for wild in [f32::NAN, f32::INFINITY] {
+                assert!(check_move((&at(0.0), &at(wild)), 2, norm_bound).is_err());
+                assert!(check_move((&at(wild), &at(wild)), 2, norm_bound).is_err());
+            }
+        }
+        assert!(check_move((&at(0.0), &at(1.01)), 2, 1.0).is_err());
+        assert!(check_move((&at(0.0), &at(1e30)), 2, 1.0).is_err());
+    }
 }

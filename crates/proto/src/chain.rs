@@ -7,8 +7,8 @@ use relaywood_optim::Step;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Amendment, Change, Digest, Entry, Excerpt, Genesis, Keys, Layout, Ledger, Mandate, Plan,
-    Rejection, Roster, Round, Seal, Settings, Sponsors, StationId, Terms, UpdateId, Voucher,
+    Amendment, Change, Corruption, Digest, Entry, Excerpt, Genesis, Keys, Layout, Ledger, Mandate,
+    Plan, Rejection, Roster, Round, Seal, Settings, Sponsors, StationId, Terms, UpdateId, Voucher,
     Vouchers,
 };
 
@@ -246,9 +246,35 @@ impl Chain {
         Ok(manifest)
     }
 
-    /// Enters the next seal in the books. Follow with [`set_head`](Self::set_head); the two are apart
-    /// because a leader needs the books' digest to finish the seal.
-    pub(crate) fn enter(&mut self, seal: &Seal, manifest: &[Entry]) {
+    /// The chain after a seal that [`check_next`](Self::check_next) has passed.
+    pub(crate) fn followed_by(
+        &self,
+        seal: &Arc<Seal>,
+        manifest: &[Entry],
+    ) -> Result<Chain, Rejection> {
+        Chain::resume(self.layout.clone(), seal.clone(), self.books_after(seal, manifest))
+    }
+
+    /// The books with the next seal entered. The seal need not have their digest yet.
+    pub(crate) fn books_after(&self, seal: &Seal, manifest: &[Entry]) -> Books {
+        let mut next = self.clone();
+        next.enter(seal, manifest);
+        next.books
+    }
+
+    /// Checks that the newest seal and the books are still what they were.
+    pub(crate) fn verify(&self) -> Result<(), Corruption> {
+        let is_intact = |head: &Arc<Seal>| {
+            head.digest() == self.head_digest && head.books == Digest::of(&self.books)
+        };
+        if self.head.as_ref().is_none_or(is_intact) { Ok(()) } else { Err(Corruption::Books) }
+    }
+
+    pub(crate) fn flip_bit(&mut self, bit: usize) -> Option<()> {
+        self.books.ledger.flip_bit(bit)
+    }
+
+    fn enter(&mut self, seal: &Seal, manifest: &[Entry]) {
         // Nobody has offered beyond the old horizon, so changes that affect offers start there.
         let offered_up_to = self.horizon().max(seal.round);
         let books = &mut self.books;
@@ -290,10 +316,5 @@ impl Chain {
         while books.terms.get(1).is_some_and(|(first, _)| *first <= seal.round + 1) {
             books.terms.remove(0);
         }
-    }
-
-    pub(crate) fn set_head(&mut self, seal: Arc<Seal>) {
-        self.head_digest = seal.digest();
-        self.head = Some(seal);
     }
 }

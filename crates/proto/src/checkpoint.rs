@@ -8,17 +8,26 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use relaywood_optim::Params;
+use serde::{Deserialize, Serialize};
 
 use crate::effects::Effects;
 use crate::replica::{Fragment, Replica};
 use crate::{
-    Books, Chain, Excerpt, File, FragmentId, Genesis, Halt, Layout, Micros, Round, SECOND, Seal,
-    Ticket, encode,
+    Books, Chain, Corruption, Digest, Excerpt, File, FragmentId, Genesis, Halt, Layout, Micros,
+    Round, SECOND, Seal, Ticket, encode,
 };
 
 const INTERVAL: Micros = 10 * SECOND;
 /// The most files being written at once, so that a large model is never copied whole.
 const MAX_IN_FLIGHT: usize = 3;
+
+/// The first record of a [`File::Fragment`]. The tensors follow.
+#[derive(Serialize, Deserialize)]
+struct Header {
+    round: Round,
+    ancestor: (u32, Round),
+    digest: Digest,
+}
 
 pub(crate) struct Checkpoints {
     /// For each file, the round that it holds durably, and when it is next to be written.
@@ -56,10 +65,14 @@ pub(crate) fn load_fragment(
     id: FragmentId,
     records: &[Bytes],
 ) -> Result<Option<Fragment>, Halt> {
-    let Some((round, tensors)) = records.split_first() else { return Ok(None) };
-    let round = postcard::from_bytes(round).ok();
-    let fragment = round.and_then(|round| Fragment::from_tensors(round, tensors, layout.len(id)));
-    fragment.map(Some).ok_or(Halt::Undecodable(File::Fragment(id)))
+    let Some((header, tensors)) = records.split_first() else { return Ok(None) };
+    let decode = || {
+        let Header { round, ancestor, digest } = postcard::from_bytes(header).ok()?;
+        let fragment = Fragment::from_tensors(round, tensors, layout.len(id))?;
+        // A bit that flipped on its way to the disk is damage, and the fragment is fetched again.
+        Some((fragment.digest == digest).then_some(Fragment { ancestor, ..fragment }))
+    };
+    decode().ok_or(Halt::Undecodable(File::Fragment(id)))
 }
 
 impl Checkpoints {
@@ -100,9 +113,12 @@ impl Checkpoints {
             return;
         }
         self.next_at = now + SECOND;
+        // Each seal checks the books too, but corrupt ones may be why no seal is taken.
+        effects.require(chain.verify());
         while self.in_flight.len() < MAX_IN_FLIGHT
             && let Some(file) = self.stalest_due(now, chain, replica)
-            && let Some((round, records)) = contents(file, chain, replica)
+            && let Some(round) = round_held(file, chain, replica)
+            && let Some(records) = effects.require(contents(file, chain, replica))
         {
             self.files.entry(file).and_modify(|(_, due)| *due = now + INTERVAL);
             self.in_flight.insert(effects.replace(file, records), (file, round));
@@ -144,14 +160,16 @@ fn round_held(file: File, chain: &Chain, replica: &Replica) -> Option<Round> {
     }
 }
 
-/// That round, and the file's records.
-fn contents(file: File, chain: &Chain, replica: &Replica) -> Option<(Round, Vec<Bytes>)> {
-    let round = round_held(file, chain, replica)?;
-    let records = match file {
-        File::Fragment(id) => [vec![encode(&round).into()], replica.get(id)?.tensors()].concat(),
-        _ => vec![encode(&(chain.head()?, chain.books())).into()],
-    };
-    Some((round, records))
+/// The file's records as of that round. A corrupt state must never replace a good checkpoint, so a
+/// fragment is verified here, as the books have just been.
+fn contents(file: File, chain: &Chain, replica: &Replica) -> Result<Vec<Bytes>, Corruption> {
+    if let File::Fragment(id) = file {
+        let fragment = replica.get(id).ok_or(Corruption::Fragment)?;
+        let &Fragment { round, ancestor, digest, .. } = fragment;
+        let header = encode(&Header { round, ancestor, digest }).into();
+        return Ok([vec![header], fragment.tensors()?].concat());
+    }
+    Ok(vec![encode(&(chain.head().ok_or(Corruption::Books)?, chain.books())).into()])
 }
 
 /// The last round at which a file saved at some round is still current.

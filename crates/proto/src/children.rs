@@ -149,12 +149,14 @@ impl Child {
         now: Micros,
         chain: &Chain,
         replica: &Replica,
+        effects: &mut Effects,
         idle: bool,
     ) -> Option<Message> {
         let (edge, layout) = (self.edge, chain.layout());
         if self.next <= chain.round() {
             let Some(sealed) = replica.recall(self.next) else {
                 let (seal, books) = (chain.head()?.clone(), Box::new(chain.books().clone()));
+                effects.require(chain.verify())?;
                 (self.next, self.needy) = (seal.round + 1, true);
                 return Some(Message::Books { edge, seal, books });
             };
@@ -166,7 +168,7 @@ impl Child {
         let (fragment, have) = self.behind.pop_first()?;
         let next = have.map(|have| layout.next_round(fragment, have));
         let Some(sealed) = next.and_then(|round| replica.recall(round)) else {
-            let tensors = replica.current(chain, fragment)?.tensors();
+            let tensors = effects.require(replica.current(chain, fragment)?.tensors())?;
             return Some(Message::Image { edge, fragment, tensors });
         };
         if sealed.seal.round < chain.books().marks[fragment.index()].round {
@@ -308,7 +310,9 @@ impl Children {
             let link = Link::In(id);
             while effects.backlog(link) < MAX_BACKLOG {
                 let idle = effects.backlog(link) == 0;
-                let Some(message) = child.catch_up(now, chain, replica, idle) else { break };
+                let Some(message) = child.catch_up(now, chain, replica, effects, idle) else {
+                    break;
+                };
                 effects.send(link, message);
             }
         }

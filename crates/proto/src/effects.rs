@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, VecDeque};
 use bytes::Bytes;
 
 use crate::{
-    Event, File, Halt, Lane, Link, Message, Micros, Output, Rejection, StationId, Ticket, Write,
+    Corruption, Event, File, Halt, Lane, Link, Message, Micros, Output, Rejection, StationId,
+    Ticket, Write,
 };
 
 #[derive(Default)]
@@ -49,6 +50,11 @@ impl Effects {
             self.event(Event::Halted(cause));
             self.halted = Some(cause);
         }
+    }
+
+    /// Halts if a check of our own memory has failed.
+    pub fn require<T>(&mut self, checked: Result<T, Corruption>) -> Option<T> {
+        checked.inspect_err(|part| self.halt(Halt::Corrupt(*part))).ok()
     }
 
     pub fn halted(&self) -> Option<Halt> {

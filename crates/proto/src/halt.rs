@@ -4,6 +4,9 @@
 //! and writes, sends and accepts nothing more, so it erases no evidence and spreads no damage. To the
 //! others it has crashed. Its process stays up to say why. Nothing about a halt is saved: a restart
 //! finds the same cause again, unless the remedy has been applied.
+//!
+//! There is one exception. Corrupt memory is mended by a restart, so the process around the node does
+//! that by itself: it starts a new node from the disk, which catches up from the others.
 
 use serde::{Deserialize, Serialize};
 
@@ -49,8 +52,8 @@ pub enum Halt {
     #[error(
         "seal {round}, signed by station {signer}, does not replay on this station's verified state, \
          which has been kept. If other stations carry on, test this machine's memory and processor, \
-         check its build, and restart. If most have halted, remove station {signer} from the network, \
-         restart them, and use `relaywood recover`"
+         check its build, and restart. If several have halted, stop station {signer}, move the `council` \
+         file out of each halted station's state folder, restart them, and use `relaywood recover`"
     )]
     BadSeal {
         /// The seal's round.
@@ -58,6 +61,40 @@ pub enum Halt {
         /// Its signer.
         signer: StationId,
     },
+    /// Something in memory no longer matches its digest or checksum.
+    #[error(
+        "a bit has flipped in {0}. The station restarts from its disk, and catches up from the others"
+    )]
+    Corrupt(Corruption),
+    /// That has happened too often for another restart to be of use.
+    #[error(
+        "bits keep flipping on this machine, most recently in {0}. Test its memory and processor, and \
+         restart. If it halts again at once, move its state folder away and restart"
+    )]
+    FaultyMachine(Corruption),
+}
+
+/// What a station has found corrupt in itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Corruption {
+    /// They do not match the digest that they had.
+    #[error("the weights or the optimiser's state")]
+    Fragment,
+    /// They do not match the newest seal.
+    #[error("the books")]
+    Books,
+    /// It does not match its origins' checksums.
+    #[error("a sum of updates")]
+    Sum,
+    /// It does not match its checksum.
+    #[error("an update that waits for its verdict")]
+    Update,
+    /// It does not match its hash.
+    #[error("a proposal in the council's log")]
+    Proposal,
+    /// Working it out twice gave two answers.
+    #[error("the result of a step")]
+    Arithmetic,
 }
 
 impl Halt {
@@ -68,6 +105,8 @@ impl Halt {
             Halt::Undecodable(_) => "undecodable",
             Halt::Fork { .. } => "fork",
             Halt::BadSeal { .. } => "bad_seal",
+            Halt::Corrupt(_) => "corrupt",
+            Halt::FaultyMachine(_) => "faulty_machine",
         }
     }
 }

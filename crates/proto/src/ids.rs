@@ -114,7 +114,7 @@ impl Digest {
         Digest::of_parts([bytes])
     }
 
-    fn of_parts<'a>(parts: impl IntoIterator<Item = &'a [u8]>) -> Digest {
+    pub(crate) fn of_parts<'a>(parts: impl IntoIterator<Item = &'a [u8]>) -> Digest {
         let mut hasher = blake3::Hasher::new();
         for part in parts {
             match spread::is_shared(part.len() / size_of::<f32>()) {

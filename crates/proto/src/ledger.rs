@@ -80,6 +80,13 @@ impl Ledger {
         account.spans.reserve_exact(1);
         account.spans.push(joined);
     }
+
+    pub(crate) fn flip_bit(&mut self, bit: usize) -> Option<()> {
+        let mut spans: Vec<_> = self.accounts.iter_mut().flat_map(|one| &mut one.spans).collect();
+        let place = (bit / 32).checked_rem(spans.len())?;
+        spans[place].last ^= 1 << (bit % 32);
+        Some(())
+    }
 }
 
 #[cfg(test)]

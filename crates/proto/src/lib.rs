@@ -17,7 +17,7 @@
 //! | `schedule`, `loop_gauge`, `link_gauge`, `strain` | when rounds close, and the delays that decide it |
 //! | `vector`, `coder`, `manifest` | sums and lists of ids, and how they are packed |
 //! | `guard`, `bound` | budgets, sponsors, offences and quarantine; the norm bound |
-//! | `halt` | the bad state that stops a station |
+//! | `replay`, `halt` | checking each seal and our own memory; the bad state that stops a station |
 //! | `census` | how every station is doing, for operators |
 
 mod bound;
@@ -47,6 +47,7 @@ mod outbox;
 mod participation;
 mod plan;
 mod relay;
+mod replay;
 mod replica;
 mod roster;
 mod schedule;
@@ -71,7 +72,7 @@ pub use council::CouncilMessage;
 pub use decoding::Decoder;
 pub use genesis::{Genesis, Lockstep, Relaying, Settings, first_params};
 pub use guard::Sponsors;
-pub use halt::{Halt, STATE_VERSION};
+pub use halt::{Corruption, Halt, STATE_VERSION};
 pub use ids::{
     Digest, FragmentId, Incarnation, MS, Micros, PublicKey, Round, SECOND, Signature, StationId,
     UpdateId,
@@ -81,7 +82,7 @@ pub use layout::Layout;
 pub use ledger::{Account, Ledger, Span};
 pub use manifest::PackedManifest;
 pub use message::{EdgeId, Lane, Message, Parcel, Ping, Pulse, Remainder, Report};
-pub use node::{Node, NodeConfig, Sighting, Status, founding_writes};
+pub use node::{Flip, Node, NodeConfig, Sighting, Status, founding_writes};
 pub use order::{Change, Excerpt, Mandate, Order, OrderError, Warrant};
 pub use plan::{Choice, Plan};
 pub use roster::{Roster, Station, Trust};

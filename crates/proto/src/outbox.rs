@@ -10,10 +10,11 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::effects::Effects;
+use crate::node::flips::flipped;
 use crate::relay::Sum;
 use crate::{
-    Chain, Cut, Entry, Event, File, FragmentId, Halt, Incarnation, Layout, Round, StationId,
-    Ticket, Update, UpdateId, Vector, Verdict, Weight, encode,
+    Chain, Corruption, Cut, Digest, Entry, Event, File, FragmentId, Halt, Incarnation, Layout,
+    Round, StationId, Ticket, Update, UpdateId, Vector, Verdict, Weight, encode,
 };
 
 /// With this many sweeps of updates waiting, the station stops accepting. A station that is cut off
@@ -54,7 +55,8 @@ pub(crate) struct Outbox {
     next_id: UpdateId,
     waiting: VecDeque<(Update, State)>,
     /// The newest updates' values, until they are first offered. That saves decoding them.
-    fresh: VecDeque<(UpdateId, Vector)>,
+    /// They are kept by the update's digest, so an update that has become corrupt is decoded, and found out.
+    fresh: VecDeque<(Digest, Vector)>,
     /// A fragment whose oldest update costs more than the budget had, and that update's norm. The
     /// fragments share one budget, so the others must leave that much, or it might never be saved.
     saving_for: Option<(FragmentId, f64)>,
@@ -76,6 +78,12 @@ pub(crate) fn unused_log() -> Vec<Bytes> {
 
 fn size(update: &Update) -> usize {
     64 + update.values.0.len()
+}
+
+/// An update's values, which may be `known` already, unless a bit has flipped in them.
+fn verified(update: &Update, known: Option<Vector>, len: usize) -> Result<Vector, Corruption> {
+    let values = known.or_else(|| update.values.unpack(len).ok());
+    values.filter(|values| values.checksum() == update.checksum).ok_or(Corruption::Update)
 }
 
 impl Outbox {
@@ -135,6 +143,12 @@ impl Outbox {
         unsynced.map(|(update, _)| update.fragment).any(|logging| logging == fragment)
     }
 
+    pub fn flip_bit(&mut self, bit: usize) -> Option<()> {
+        let is_logged = |(_, state): &&mut (Update, State)| !matches!(state, State::Unsynced(_));
+        let (update, _) = self.waiting.iter_mut().find(is_logged)?;
+        flipped(&update.values.0, bit).map(|values| update.values.0 = values)
+    }
+
     /// Logs a new update.
     pub fn log(&mut self, cut: &Cut, base: Round, values: Vector, effects: &mut Effects) -> Ticket {
         let update = Update {
@@ -151,7 +165,7 @@ impl Outbox {
             },
         };
         self.fresh.truncate(MAX_FRESH - 1);
-        self.fresh.push_front((update.id, values));
+        self.fresh.push_front((Digest::of(&update), values));
         self.next_id.sequence += 1;
         let ticket =
             effects.append(File::Outbox, vec![encode(&Record::Update(update.clone())).into()]);
@@ -203,11 +217,10 @@ impl Outbox {
                 if tried > MAX_WEIGHTED {
                     continue;
                 }
-                let at = self.fresh.iter().position(|(id, _)| *id == update.id);
+                let digest = Digest::of(update);
+                let at = self.fresh.iter().position(|(known, _)| *known == digest);
                 let fresh = at.and_then(|at| self.fresh.remove(at)).map(|(_, values)| values);
-                let Some(values) = fresh.or_else(|| update.values.unpack(len).ok()) else {
-                    continue;
-                };
+                let values = effects.require(verified(update, fresh, len))?;
                 let mut with = terms.contribution(update, values, verdict);
                 total.iter().for_each(|total| with.add(total));
                 let norm = with.norm();
@@ -270,6 +283,9 @@ impl Outbox {
         let slack_bytes = SLACK_BYTES.max(SLACK_PER_VALUE * chain.layout().len(FragmentId(0)));
         if self.settled_bytes > slack_bytes.max(self.waiting_bytes) {
             self.settled_bytes = 0;
+            for (update, _) in &self.waiting {
+                effects.require(verified(update, None, chain.layout().len(update.fragment)));
+            }
             let record =
                 |(update, _): &(Update, State)| encode(&Record::Update(update.clone())).into();
             effects.replace(File::Outbox, self.waiting.iter().map(record).collect());

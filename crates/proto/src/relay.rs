@@ -5,7 +5,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use crate::{Entry, Ledger, Micros, Packed, Round, StationId, Vector};
+use crate::node::flips::flip;
+use crate::{Corruption, Entry, Ledger, Micros, Packed, Round, StationId, Vector};
 
 /// Where a held sum came from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,8 +35,10 @@ pub(crate) struct Sum {
 }
 
 impl Sum {
-    pub fn pack(&self) -> Packed {
-        self.packed.clone().unwrap_or_else(|| self.vector.pack())
+    /// Codes the vector for the parent, unless a bit has flipped in it here.
+    pub fn pack(&self) -> Result<Packed, Corruption> {
+        let packed = self.packed.clone().unwrap_or_else(|| self.vector.pack());
+        if self.vector.checksum() == self.checksum { Ok(packed) } else { Err(Corruption::Sum) }
     }
 
     /// Adds sums that share no update, unless their `total` is known. There is none of nothing.
@@ -232,6 +235,10 @@ impl Open {
     pub fn merge<'a>(&'a self, parts: impl Iterator<Item = &'a Sum>) -> Option<Sum> {
         let parts: Vec<_> = parts.collect();
         Sum::merge(&parts, self.total().filter(|_| parts.len() == self.held.len()))
+    }
+
+    pub fn flip_bit(&mut self, bit: usize) -> Option<()> {
+        flip(bytemuck::cast_slice_mut(&mut Arc::make_mut(self.total.0.as_mut()?).0), bit)
     }
 
     pub fn holds_origin(&self, origin: StationId) -> bool {

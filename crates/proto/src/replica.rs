@@ -3,15 +3,18 @@
 //! Each fragment moves on its own. It is *current* when it matches its mark in the books, and it can be
 //! behind them (after a jump to newer books) or ahead (after a restart from an older checkpoint).
 
-use std::cell::OnceCell;
-use std::collections::VecDeque;
+use std::cell::{Cell, OnceCell};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use relaywood_optim::Params;
 
 use crate::bound;
-use crate::{Chain, Digest, FragmentId, Layout, Packed, Rejection, Round, Seal, Vector};
+use crate::node::flips::flipped_params;
+use crate::{
+    Chain, Corruption, Digest, FragmentId, Layout, Packed, Rejection, Round, Seal, Vector,
+};
 
 /// The least memory given to recent seals. A large model gets a byte for each parameter.
 const RECENT_BYTES: usize = 4 << 20;
@@ -24,11 +27,14 @@ pub(crate) struct Fragment {
     pub round: Round,
     pub digest: Digest,
     pub params: Arc<Params>,
+    /// An epoch, and a round before this state that every later state of that epoch descends from too.
+    pub ancestor: (u32, Round),
 }
 
 impl Fragment {
     pub fn new(round: Round, params: Params) -> Fragment {
-        Fragment { round, digest: Digest::of_params(&params), params: Arc::new(params) }
+        let digest = Digest::of_params(&params);
+        Fragment { round, digest, params: Arc::new(params), ancestor: (0, Round(0)) }
     }
 
     pub fn from_tensors(round: Round, tensors: &[Bytes], len: usize) -> Option<Fragment> {
@@ -39,17 +45,18 @@ impl Fragment {
         (params.weights().len() == len).then(|| Fragment::new(round, params))
     }
 
-    pub fn tensors(&self) -> Vec<Bytes> {
-        let bytes = |tensor: &[f32]| Bytes::copy_from_slice(bytemuck::cast_slice(tensor));
-        self.params.tensors().into_iter().map(bytes).collect()
+    /// Checks that the state still has its digest.
+    pub fn verify(&self) -> Result<(), Corruption> {
+        let is_intact = Digest::of_params(&self.params) == self.digest;
+        if is_intact { Ok(()) } else { Err(Corruption::Fragment) }
     }
 
-    /// The state after `seal`'s step, whatever the seal's digests say.
-    pub fn stepped(&self, seal: &Seal, sum: &Vector) -> Fragment {
-        match &seal.step {
-            Some(step) => Fragment::new(seal.round, self.params.stepped(step, &sum.0, seal.unit())),
-            None => Fragment { round: seal.round, ..self.clone() },
-        }
+    /// A copy for the disk or for a neighbour. It is verified once it has been made.
+    pub fn tensors(&self) -> Result<Vec<Bytes>, Corruption> {
+        let bytes = |tensor: &[f32]| Bytes::copy_from_slice(bytemuck::cast_slice(tensor));
+        let tensors: Vec<_> = self.params.tensors().into_iter().map(bytes).collect();
+        let is_intact = Digest::of_parts(tensors.iter().map(|bytes| &bytes[..])) == self.digest;
+        if is_intact { Ok(tensors) } else { Err(Corruption::Fragment) }
     }
 }
 
@@ -83,6 +90,10 @@ pub(crate) struct Replica {
     layout: Layout,
     norm_bound: f32,
     fragments: Vec<Option<Fragment>>,
+    /// Copies that no seal follows from. They are kept only to measure the next image against.
+    aside: BTreeMap<FragmentId, Fragment>,
+    /// For tests: how many of the next steps come out wrong, and in which bit.
+    pub glitch: Cell<(u32, usize)>,
     /// Consecutive rounds.
     recent: VecDeque<Sealed>,
     recent_bytes: usize,
@@ -90,15 +101,60 @@ pub(crate) struct Replica {
 
 impl Replica {
     pub fn new(layout: Layout, norm_bound: f32, fragments: Vec<Option<Fragment>>) -> Replica {
-        Replica { layout, norm_bound, fragments, recent: VecDeque::new(), recent_bytes: 0 }
+        Replica {
+            layout,
+            norm_bound,
+            fragments,
+            aside: BTreeMap::new(),
+            glitch: Cell::default(),
+            recent: VecDeque::new(),
+            recent_bytes: 0,
+        }
     }
 
     pub fn get(&self, id: FragmentId) -> Option<&Fragment> {
         self.fragments.get(id.index())?.as_ref()
     }
 
-    pub fn set(&mut self, id: FragmentId, fragment: Option<Fragment>) {
-        self.fragments[id.index()] = fragment;
+    pub fn get_mut(&mut self, id: FragmentId) -> Option<&mut Fragment> {
+        self.fragments.get_mut(id.index())?.as_mut()
+    }
+
+    pub fn set(&mut self, chain: &Chain, id: FragmentId, mut fragment: Fragment) {
+        let books = chain.books();
+        let mark = books.marks[id.index()];
+        if (fragment.round, fragment.digest) == (mark.round, mark.state) {
+            fragment.ancestor = (books.mandate.epoch(), fragment.round);
+        }
+        self.fragments[id.index()] = Some(fragment);
+        self.aside.remove(&id);
+    }
+
+    /// Stops following the seals with our copy of a fragment, so that an image is asked for.
+    pub fn set_aside(&mut self, id: FragmentId) {
+        self.aside.extend(self.fragments[id.index()].take().map(|fragment| (id, fragment)));
+    }
+
+    /// The copy of a fragment that an image would replace.
+    pub fn replaced(&self, id: FragmentId) -> Option<&Fragment> {
+        self.get(id).or(self.aside.get(&id))
+    }
+
+    /// Checks that lawful seals could have led to an image of the `epoch`. The way from our own copy
+    /// goes back to their common ancestor, and forward from there.
+    pub fn check_image(
+        &self,
+        id: FragmentId,
+        image: &Fragment,
+        epoch: u32,
+    ) -> Result<(), Rejection> {
+        bound::check_finite(&image.params)?;
+        let Some(ours) = self.replaced(id) else { return Ok(()) };
+        let ancestor = if ours.ancestor.0 == epoch { ours.ancestor.1 } else { Round(0) };
+        let steps_to =
+            |round: Round| round.0.abs_diff(ancestor.0).div_ceil(self.layout.fragments.into());
+        let steps = steps_to(ours.round).saturating_add(steps_to(image.round));
+        bound::check_move((&ours.params, &image.params), steps, self.norm_bound).map(drop)
     }
 
     /// The fragment, if it is as the books say.
@@ -134,25 +190,39 @@ impl Replica {
         self.get(id).is_some_and(|fragment| self.layout.next_round(id, fragment.round) == round)
     }
 
-    /// Takes the step of a round that is awaited, and returns how far the weights moved. If anything
-    /// fails to match the seal, or the step is over the norm bound, nothing changes. The state `after`
-    /// it may be known already.
+    /// The state after `seal`'s step, whatever the seal's digests say. A state at rest is hashed again
+    /// too, so that every fragment is checked in every sweep.
+    pub fn stepped(&self, before: &Fragment, seal: &Seal, sum: &Vector) -> Fragment {
+        let stepped = seal.step.map(|step| before.params.stepped(&step, &sum.0, seal.unit()));
+        let mut params = stepped.map_or_else(|| before.params.clone(), Arc::new);
+        if let (count @ 1.., bit) = self.glitch.get() {
+            self.glitch.set((count - 1, bit));
+            params = flipped_params(&params, bit).map_or(params, Arc::new);
+        }
+        Fragment { round: seal.round, digest: Digest::of_params(&params), params, ..*before }
+    }
+
+    /// The state after `seal`'s step and how far the weights moved, if that matches the seal and is
+    /// within the norm bound. The state `after` it may be known already.
     pub fn step(
-        &mut self,
+        &self,
+        before: &Fragment,
         seal: &Seal,
         sum: &Vector,
-        after: Option<Fragment>,
-    ) -> Result<f32, Rejection> {
+        after: Option<&Fragment>,
+    ) -> Result<(Fragment, f32), Rejection> {
         bound::check_reach(seal, sum, self.norm_bound)?;
-        let id = self.layout.fragment_of(seal.round);
-        let before = self.get(id).ok_or(Rejection::Mismatch("any state held here"))?;
-        let after = after.unwrap_or_else(|| before.stepped(seal, sum));
+        let after = after.cloned().unwrap_or_else(|| self.stepped(before, seal, sum));
         if after.digest != seal.state {
             return Err(Rejection::Mismatch("the seal's digest of the state"));
         }
-        let moved = bound::check_move(&before.params, &after.params, self.norm_bound)?;
-        self.set(id, Some(after));
-        Ok(moved)
+        let moved = bound::check_move((&before.params, &after.params), 1, self.norm_bound)?;
+        Ok((after, moved))
+    }
+
+    pub fn clear(&mut self) {
+        *self =
+            Replica::new(self.layout.clone(), self.norm_bound, vec![None; self.fragments.len()]);
     }
 
     /// Drops what came of seals that `chain` may not lead to.

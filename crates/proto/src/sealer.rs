@@ -6,20 +6,21 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use relaywood_optim::{Conditions, Survey, tune};
-use serde::{Deserialize, Serialize};
 
 use crate::bound::bounded;
 use crate::ids::{micros, seconds};
 use crate::layout::NOMINAL_BITS;
 use crate::participation::Participation;
 use crate::relay::{Open, Sum};
+use crate::replay::{Proposal, audit};
 use crate::replica::{Fragment, Replica};
 use crate::schedule::MAX_PERIOD;
 use crate::table::Summary;
 use crate::{
-    Amendment, Chain, Digest, Entry, FragmentId, Keys, MS, Micros, Packed, PackedManifest, Report,
-    Round, SECOND, Schedule, Seal, Settings, Signature, StationId, Terms, Vector, Verdict,
+    Amendment, Chain, Corruption, Digest, Entry, FragmentId, Keys, MS, Micros, PackedManifest,
+    Report, Round, SECOND, Schedule, Seal, Settings, Signature, StationId, Terms, Vector, Verdict,
 };
 
 /// The most rounds that are open at once.
@@ -47,13 +48,6 @@ const MAX_ARREARS: Micros = 8;
 /// How long a new leader waits for the heads of the arms to send again what they hold.
 const GATHERING: Micros = 15 * MS;
 
-/// A seal and its sum, as the council's log holds them.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Proposal {
-    pub seal: Arc<Seal>,
-    pub sum: Packed,
-}
-
 /// What the sealer reads from the rest of the node.
 pub(crate) struct Desk<'a> {
     pub me: StationId,
@@ -67,8 +61,8 @@ pub(crate) struct Desk<'a> {
 
 pub(crate) struct Sealer {
     tip: Chain,
-    /// The fragments that have proposals in flight, each with its latest sum.
-    ahead: BTreeMap<FragmentId, (Fragment, Arc<Vector>)>,
+    /// The state that each proposal in flight leads to, and its sum.
+    ahead: BTreeMap<Round, (Fragment, Arc<Vector>)>,
     schedule: Schedule,
     /// No round is proposed before this, even if it is due.
     not_before: Micros,
@@ -154,23 +148,29 @@ impl Sealer {
 
     /// The state after one of our own seals, and its sum, so that neither is worked out twice.
     pub fn outcome(&self, seal: &Seal) -> Option<(Fragment, Arc<Vector>)> {
-        let ahead = self.ahead.get(&self.tip.layout().fragment_of(seal.round));
-        ahead.filter(|(after, _)| after.round == seal.round && after.digest == seal.state).cloned()
+        let ahead = self.ahead.get(&seal.round);
+        ahead.filter(|(after, _)| after.digest == seal.state).cloned()
     }
 
-    /// Seals what is held for the next round. It waits for no branch.
+    pub fn flip_bit(&mut self, bit: usize) -> Option<()> {
+        self.tip.flip_bit(bit)
+    }
+
+    /// Seals what is held for the next round, and gives the seal and the encoded [`Proposal`]. It waits
+    /// for no branch. There is none if this station lacks the round's fragment.
     pub fn propose(
         &mut self,
         now: Micros,
         desk: &Desk,
         held: Option<&Open>,
         mut amendments: Vec<Amendment>,
-    ) -> Option<Proposal> {
+    ) -> Result<Option<(Arc<Seal>, Bytes)>, Corruption> {
         let round = self.tip.round() + 1;
         let held = held.filter(|_| !self.tip.books().mandate.closed);
         let id = self.tip.layout().fragment_of(round);
-        let ahead = self.ahead.get(&id).map(|(fragment, _)| fragment);
-        let before = ahead.or(desk.replica.current(&self.tip, id))?.clone();
+        let ahead = self.ahead.get(&self.tip.books().marks[id.index()].round);
+        let before = ahead.map(|(fragment, _)| fragment).or(desk.replica.current(&self.tip, id));
+        let Some(before) = before.cloned() else { return Ok(None) };
         if self.tip.latest_terms().is_none() {
             self.clock_zero = now;
         }
@@ -179,7 +179,7 @@ impl Sealer {
         let ledger = &self.tip.books().ledger;
         let unsealed = |sum: &&Sum| !sum.manifest.iter().any(|entry| ledger.contains(entry.id));
         let merged = held.and_then(|open| open.merge(open.branch().filter(unsealed)));
-        let Sum { manifest, vector, .. } = merged.unwrap_or_else(|| {
+        let Sum { manifest, vector, checksum, .. } = merged.unwrap_or_else(|| {
             let vector = Arc::new(Vector::zeros(self.tip.layout().len(id)));
             Sum { manifest: [].into(), vector, checksum: 0, packed: None }
         });
@@ -212,7 +212,7 @@ impl Sealer {
             terms: self.tip.terms(round),
             step: None,
             sum: vector.digest(),
-            checksum: vector.checksum(),
+            checksum,
             state: Digest::default(),
             books: Digest::default(),
             horizon: (round + window).clamp(self.tip.horizon(), self.tip.horizon() + OPENING),
@@ -236,16 +236,16 @@ impl Sealer {
             ));
         }
 
-        let after = before.stepped(&seal, &vector);
+        let after = desk.replica.stepped(&before, &seal, &vector);
         seal.state = after.digest;
-        self.ahead.insert(id, (after, vector.clone()));
-        self.tip.enter(&seal, &manifest);
-        seal.books = Digest::of(self.tip.books());
+        seal.books = Digest::of(&self.tip.books_after(&seal, &manifest));
         seal.signature = desk.keys.sign(&seal.digest());
         let proposal = Proposal { seal: Arc::new(seal), sum: vector.pack() };
-        self.tip.set_head(proposal.seal.clone());
+        let bytes = proposal.encode();
+        self.tip = audit(&bytes, (&self.tip, &before), desk.replica, desk.keys)?;
+        self.ahead.insert(round, (after, vector));
         self.reschedule(now, desk, &proposal);
-        Some(proposal)
+        Ok(Some((proposal.seal, bytes)))
     }
 
     /// Momentum runs on through empty rounds, but not once the stations have stopped.

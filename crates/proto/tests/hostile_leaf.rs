@@ -1,31 +1,15 @@
 //! One real node, which leads and sponsors, against a leaf that the test plays message by message.
 
-use std::sync::Arc;
+mod common;
 
+use common::{LEAF, LEN, ROUND_MS, SPONSOR, genesis, start_node};
 use relaywood_optim::Sample;
 use relaywood_proto::{
-    Condition, Digest, EdgeId, Entry, Event, Genesis, Incarnation, Keys, Lane, Link, MS, Message,
-    Micros, Node, NodeConfig, Output, Parcel, Ping, PublicKey, Roster, Round, Settings, Signature,
-    Station, StationId, Terms, Trust, UpdateId, Vector, Verdict, founding_writes,
+    Condition, EdgeId, Entry, Event, Incarnation, Lane, Link, MS, Message, Micros, Node, Output,
+    Parcel, Ping, Round, Terms, UpdateId, Vector, Verdict,
 };
 
-const LEN: usize = 64;
-const SPONSOR: StationId = StationId(0);
-const LEAF: StationId = StationId(1);
 const EDGE: EdgeId = EdgeId(1);
-const ROUND_MS: u32 = 100;
-
-struct TrustingKeys;
-
-impl Keys for TrustingKeys {
-    fn sign(&self, _: &Digest) -> Signature {
-        Signature::default()
-    }
-
-    fn verify(&self, _: &PublicKey, _: &Digest, _: &Signature) -> bool {
-        true
-    }
-}
 
 struct Bench {
     node: Node,
@@ -41,35 +25,9 @@ fn id(incarnation: u32, sequence: u32) -> UpdateId {
     UpdateId { origin: LEAF, incarnation: Incarnation(incarnation), sequence }
 }
 
-fn genesis() -> Genesis {
-    let station = |(i, trust): (u8, Trust)| Station {
-        name: i.to_string(),
-        key: PublicKey([i; 32]),
-        region: 0,
-        address: Some(String::new()),
-        link_mbit: 100.0,
-        trust,
-    };
-    let roster = Roster([(0, Trust::Full), (1, Trust::Partial)].map(station).into());
-    let mut settings = Settings::new(&[1.0; LEN], &[[LEN, 1]], &roster, 0.1, 3600.0);
-    (settings.round_ms, settings.norm_bound) = (Some(ROUND_MS), 1e6);
-    Genesis::new("bench".into(), settings, roster, &[1.0; LEN], |_| true)
-}
-
-fn start_node() -> Node {
-    let genesis = Arc::new(genesis());
-    let disk = founding_writes(&genesis, SPONSOR);
-    let mut read = |file| {
-        disk.iter().filter(|write| write.file == file).flat_map(|w| w.records.clone()).collect()
-    };
-    let (keys, weights) = (Box::new(TrustingKeys), Some(&[1.0; LEN][..]));
-    let config = NodeConfig { genesis, me: SPONSOR, seed: 1, keys, weights };
-    Node::new(config, &mut read, 0)
-}
-
 impl Bench {
     fn new() -> Bench {
-        let node = start_node();
+        let node = start_node(genesis(), SPONSOR);
         let mut bench = Bench { node, now: 0, sealed: vec![], rejected: 0, pulses: 0, hang_ups: 0 };
         bench.connect();
         bench.wait(50);
@@ -214,7 +172,7 @@ fn a_leaf_that_floods_is_hung_up_on_and_quarantined() {
 
 #[test]
 fn a_census_is_not_called_complete_while_the_station_itself_would_seem_silent() {
-    let mut node = start_node();
+    let mut node = start_node(genesis(), SPONSOR);
     assert!(!node.watch());
     while node.poll_output().is_some() {}
     assert!(node.watch());

@@ -2,7 +2,7 @@
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use relaywood_proto::{Event, File, MS, Micros, Output, SECOND, StationId};
+use relaywood_proto::{Event, File, Flip, MS, Micros, Output, SECOND, StationId};
 
 use crate::{Dice, log_uniform};
 
@@ -123,6 +123,8 @@ pub enum Harm {
     Reset,
     /// Some of the station's connections go silent.
     Stall,
+    /// This bit flips, in the station's memory or its arithmetic.
+    Flip(Flip, usize),
 }
 
 /// What a disk loses in a crash.
@@ -167,7 +169,7 @@ impl Fault {
 }
 
 impl Target {
-    fn draw(dice: &mut Dice) -> Target {
+    pub(crate) fn draw(dice: &mut Dice) -> Target {
         match dice.random_range(0..20) {
             0 => Target::All,
             1..=3 => Target::Random(dice.random_range(1..=3)),

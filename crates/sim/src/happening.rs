@@ -3,7 +3,7 @@
 use std::fmt;
 
 use relaywood_proto::{
-    Cut, Entry, Event, File, FragmentId, Link, Message, Micros, Remainder, Round, Verdict,
+    Cut, Entry, Event, File, Flip, FragmentId, Link, Message, Micros, Remainder, Round, Verdict,
 };
 
 use crate::Harm;
@@ -32,6 +32,10 @@ pub enum Happening<'a> {
     Struck(Harm, Micros),
     /// Its disk lost everything that was written from this time on.
     DiskLost(Micros),
+    /// A bit flipped in it. If that was in a fragment, the round is the fragment's last.
+    Flipped(Flip, Option<Round>),
+    /// It began to write a checkpoint that does not match its digest.
+    SavedCorrupt(File),
     /// The operator made it the founder of a new council.
     Refounded,
     /// Its node asked for an update, and its trainer had work for one.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use rand::Rng;
 use relaywood_proto::{
-    Cut, Event, Link, Message, Micros, Node, NodeConfig, Output, StationId, Ticket, Write,
+    Cut, Event, Halt, Link, Message, Micros, Node, NodeConfig, Output, StationId, Ticket, Write,
 };
 
 use crate::agenda::Action;
@@ -250,7 +250,12 @@ impl World {
             Output::Send(link, message) => self.send(me, link, message),
             Output::Write(ticket, write) => self.write(me, ticket, write),
             Output::Cut(cut) => self.cut(me, cut),
-            Output::Event(event) => self.witness(me, Happening::Event(&event)),
+            Output::Event(event) => {
+                if let Event::Halted(Halt::Corrupt(_)) = event {
+                    self.restart(me);
+                }
+                self.witness(me, Happening::Event(&event))
+            }
         }
     }
 
@@ -308,6 +313,9 @@ impl World {
     }
 
     fn write(&mut self, me: StationId, ticket: Ticket, write: Write) -> Checked {
+        if self.is_corrupt(&write) {
+            self.witness(me, Happening::SavedCorrupt(write.file))?;
+        }
         let (host, file) = (&mut self.hosts[me.index()], write.file);
         let earliest = self.agenda.now() + self.dice.random_range(0..=self.scenario.sync);
         let at = host.disk.begin(earliest, ticket, write);

@@ -110,6 +110,7 @@ impl World {
         let Some(process) = &mut host.process else { return Ok(()) };
         match fault.harm {
             Harm::Crash { loss, silent } => return self.crash(id, loss, silent, until),
+            Harm::Flip(place, bit) => return self.flip(id, place, bit),
             Harm::Pause => process.paused_until = process.paused_until.max(until),
             Harm::Swallow => host.swallows_until = until,
             Harm::SlowLink(mbit) => self.network.slow_down(id, mbit, until),

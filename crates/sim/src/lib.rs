@@ -19,6 +19,7 @@ mod cost;
 mod disk;
 mod ending;
 mod fault;
+mod flips;
 mod happening;
 mod host;
 mod inject;

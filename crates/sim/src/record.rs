@@ -5,8 +5,8 @@ use std::ops::AddAssign;
 use std::sync::Arc;
 
 use relaywood_proto::{
-    Amendment, Entry, Event, File, Layout, Micros, Round, Seal, StationId, Update, UpdateId,
-    Verdict,
+    Amendment, Entry, Event, File, Flip, FragmentId, Halt, Layout, Micros, Node, Round, Seal,
+    StationId, Update, UpdateId, Verdict,
 };
 
 use crate::check::{Checked, Violation};
@@ -55,6 +55,8 @@ pub struct Record {
     liar: Option<StationId>,
     council: Vec<StationId>,
     have_sat: BTreeSet<StationId>,
+    /// The fragments that bits have flipped in, each with its station and its round at the time.
+    flipped: BTreeSet<(StationId, FragmentId, Round)>,
     tally: Tally,
 }
 
@@ -72,6 +74,7 @@ impl Record {
             liar: scenario.liar.map(|(liar, _)| liar),
             have_sat: council.iter().copied().collect(),
             council,
+            flipped: BTreeSet::new(),
             tally: Tally { runs: 1, ..Tally::default() },
         }
     }
@@ -106,6 +109,11 @@ impl Record {
         let Some(model) = self.updates.values().next() else { return };
         let update = Update { id, ..model.update.clone() };
         self.updates.insert(id, Accepted { update, at: self.now, destroyed: false, fate: None });
+    }
+
+    /// Whether a station holds the very state that a bit flipped in. It must not get a round further.
+    pub(crate) fn holds_flip(&self, id: StationId, fragment: FragmentId, node: &Node) -> bool {
+        self.flipped.contains(&(id, fragment, node.chain().books().marks[fragment.index()].round))
     }
 
     pub(crate) fn has_sat(&self, id: StationId) -> bool {
@@ -150,6 +158,14 @@ impl Record {
                 self.council = vec![station];
                 self.tally.refoundings += 1;
             }
+            Happening::Started => self.flipped.retain(|(id, ..)| *id != station),
+            Happening::Flipped(place, round) => {
+                self.tally.flips += 1;
+                if let (Flip::Fragment(fragment), Some(round)) = (place, round) {
+                    self.flipped.insert((station, *fragment, *round));
+                }
+            }
+            Happening::Event(Event::Halted(Halt::Corrupt(_))) => self.tally.flips_reported += 1,
             Happening::Struck(..) => self.tally.faults += 1,
             Happening::Wrote { file: File::Council, .. } => drop(self.have_sat.insert(station)),
             Happening::DiskLost(since) => {
@@ -231,6 +247,10 @@ pub struct Tally {
     pub faults: u64,
     /// Disks rolled back, wiped or gone for good.
     pub disks_lost: u64,
+    /// Bits flipped.
+    pub flips: u64,
+    /// Times that a station found one. The rest were rounded away, or never read again.
+    pub flips_reported: u64,
     /// Leaders elected.
     pub elections: u64,
     /// Changes to the council's seats.
@@ -256,6 +276,8 @@ impl AddAssign for Tally {
         self.given_up += other.given_up;
         self.faults += other.faults;
         self.disks_lost += other.disks_lost;
+        self.flips += other.flips;
+        self.flips_reported += other.flips_reported;
         self.elections += other.elections;
         self.council_changes += other.council_changes;
         self.benchings += other.benchings;

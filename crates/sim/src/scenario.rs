@@ -146,6 +146,11 @@ impl Scenario {
             let attack = pick(dice, &Attack::ALL[6..]);
             scenario.liar = suspect.map(|id| (StationId(id as u32), attack));
         }
+        // These have dice of their own, so that they change nothing else that a seed draws.
+        let dice = &mut Dice::seed_from_u64(seed ^ 0x666c_6970);
+        if dice.random_ratio(1, 4) {
+            scenario.draw_flips(dice);
+        }
         scenario
     }
 

@@ -17,6 +17,7 @@ fn the_first_seeds_keep_every_promise() {
         tally.benchings,
         tally.catch_ups,
         tally.orders,
+        tally.flips_reported,
         tally.refoundings,
     ];
     assert!(reached.iter().all(|count| *count > 0), "the seeds have gone soft: {tally:?}");

@@ -6,7 +6,9 @@ use std::mem::take;
 use std::sync::Arc;
 use std::time::Duration;
 
-use relaywood_proto::{Event, File, MS, Micros, Node, Output, SECOND, StationId, Ticket, Write};
+use relaywood_proto::{
+    Corruption, Event, File, Halt, MS, Micros, Node, Output, SECOND, StationId, Ticket, Write,
+};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 
@@ -14,8 +16,10 @@ use crate::disk::{Disk, DiskEvent, StateFolder};
 use crate::monitor::Logger;
 use crate::net::{Endpoint, Input, Network, Tls};
 use crate::record::Recorder;
+use crate::restore::{RecentFlips, restore_node};
 use crate::shared::Shared;
-use crate::{Config, Error, Observer, Receipt, Result};
+use crate::trainer::Work;
+use crate::{Config, Error, Receipt, Result};
 
 /// Connections stop reading when this many inputs wait for the node.
 const MAX_INPUTS: usize = 64;
@@ -24,6 +28,8 @@ const SAMPLE_EVERY: Micros = 100 * MS;
 
 /// Owns everything that runs on the station's thread.
 pub struct Driver {
+    config: Config,
+    me: StationId,
     shared: Arc<Shared>,
     network: Network,
     inputs: mpsc::Receiver<Input>,
@@ -31,7 +37,9 @@ pub struct Driver {
     disk_events: mpsc::UnboundedReceiver<DiskEvent>,
     recorder: Recorder,
     logger: Logger,
-    observer: Option<Observer>,
+    /// What the node has found corrupt, until it has been restarted.
+    corrupt: Option<Corruption>,
+    flips: RecentFlips,
     /// Events and writes that wait until the record has been written.
     events: Vec<Event>,
     writes: Vec<(Ticket, Write)>,
@@ -45,13 +53,12 @@ pub struct Driver {
 impl Driver {
     /// Must be called on the station's runtime.
     pub fn new(
-        config: Config,
+        mut config: Config,
         me: StationId,
-        mut state: StateFolder,
+        state: StateFolder,
         shared: Arc<Shared>,
     ) -> Result<Self> {
         let (input_sender, inputs) = mpsc::channel(MAX_INPUTS);
-        let (disk_sender, disk_events) = mpsc::unbounded_channel();
         let endpoint = Arc::new(Endpoint {
             tls: Tls::new(&config.identity, shared.traffic.clone()),
             transport: config.transport.clone(),
@@ -66,17 +73,16 @@ impl Driver {
             let listener = listener.map_err(|cause| Error::Listen { address, cause })?;
             tokio::spawn(endpoint.clone().serve(listener));
         }
-        let mut recorder = Recorder::start(&config, me, node.incarnation())?;
+        let (recorder, disk, disk_events) = start_writers(&config, me, &node, state)?;
         drop(node);
-        for damage in state.damage.drain(..) {
-            tracing::error!("{damage}");
-            recorder.add_trouble(damage);
-        }
         Ok(Driver {
-            disk: state.into_disk(&config.genesis, recorder.syncer(), disk_sender)?,
-            network: Network::new(endpoint, me, config.tap),
+            disk,
+            network: Network::new(endpoint, me, config.tap.take()),
             logger: Logger::default(),
-            observer: config.observer,
+            corrupt: None,
+            flips: RecentFlips::default(),
+            config,
+            me,
             events: Vec::new(),
             writes: Vec::new(),
             unsynced: 0,
@@ -106,7 +112,11 @@ impl Driver {
                 () = &mut timer => {}
                 () = shared.wake.notified() => {}
             }
-            let due = self.turn(from_disk, &mut batch);
+            let mut due = self.turn(from_disk, &mut batch);
+            if let Some(part) = self.corrupt.take() {
+                self.restart(part)?;
+                due = shared.now();
+            }
             let due = Instant::from_std(shared.started + Duration::from_micros(due as u64));
             if timer.is_elapsed() || timer.deadline() != due {
                 timer.as_mut().reset(due);
@@ -152,6 +162,25 @@ impl Driver {
         due
     }
 
+    /// Replaces a node whose memory is corrupt by a new one from the disk. To the others the station has
+    /// crashed and come back, and its trainer loses only the work that was not in an update yet.
+    fn restart(&mut self, part: Corruption) -> Result<()> {
+        let (shared, mut state) = (self.shared.clone(), self.disk.reopen()?);
+        self.recorder.stop().ok();
+        let layout = self.config.genesis.settings.layout.clone();
+        for (id, work) in layout.fragment_ids().zip(&shared.work) {
+            *work.lock() = Work::new(&layout, id);
+        }
+        let mut node = restore_node(&mut self.config, self.me, &mut state, shared.now())?;
+        self.flips.note(shared.now(), part).unwrap_or_else(|cause| node.halt(cause));
+        (self.recorder, self.disk, self.disk_events) =
+            start_writers(&self.config, self.me, &node, state)?;
+        (self.writes, self.unsynced, self.troubles) = Default::default();
+        *shared.node.lock() = node;
+        shared.activity.lock().trouble = None;
+        Ok(())
+    }
+
     fn handle_disk_event(&mut self, node: &mut Node, now: Micros, from_disk: DiskEvent) {
         match from_disk {
             DiskEvent::Synced(tickets) => {
@@ -188,6 +217,9 @@ impl Driver {
                         let fragment = node.chain().layout().fragment_of(*round);
                         self.shared.work[fragment.index()].lock().follow(node, fragment);
                     }
+                    if let Event::Halted(Halt::Corrupt(part)) = event {
+                        self.corrupt = Some(part);
+                    }
                     self.recorder.add(&event);
                     self.events.push(event);
                 }
@@ -214,7 +246,7 @@ impl Driver {
         for event in self.events.drain(..) {
             publish(&self.shared, &event);
             self.logger.note(&self.shared, &event);
-            if let Some(observer) = &mut self.observer {
+            if let Some(observer) = &mut self.config.observer {
                 observer(&event);
             }
         }
@@ -255,6 +287,22 @@ impl Driver {
     }
 }
 
+fn start_writers(
+    config: &Config,
+    me: StationId,
+    node: &Node,
+    mut state: StateFolder,
+) -> Result<(Recorder, Disk, mpsc::UnboundedReceiver<DiskEvent>)> {
+    let mut recorder = Recorder::start(config, me, node.incarnation())?;
+    for damage in state.damage.drain(..) {
+        tracing::error!("{damage}");
+        recorder.add_trouble(damage);
+    }
+    let (sender, events) = mpsc::unbounded_channel();
+    let disk = state.into_disk(&config.genesis, recorder.syncer(), sender)?;
+    Ok((recorder, disk, events))
+}
+
 /// Counts an event, and sends its receipt if it has one.
 fn publish(shared: &Shared, event: &Event) {
     let mut activity = shared.activity.lock();
@@ -264,6 +312,7 @@ fn publish(shared: &Shared, event: &Event) {
             Receipt::Accepted(update.id)
         }
         Event::Settled { id, outcome } => Receipt::Settled { id, outcome },
+        Event::Halted(Halt::Corrupt(_)) => return activity.corruptions += 1,
         Event::Halted(cause) => return shared.halted.set(cause).unwrap_or(()),
         Event::Rejected { .. } => return activity.rejected += 1,
         Event::Applied { .. } => {

@@ -16,6 +16,7 @@ mod identity;
 pub mod monitor;
 mod net;
 pub mod record;
+mod restore;
 mod shared;
 mod station;
 mod trainer;

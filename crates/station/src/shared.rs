@@ -37,6 +37,7 @@ pub struct Activity {
     pub steps: u64,
     pub accepted: u64,
     pub rejected: u64,
+    pub corruptions: u64,
     /// The trainer's latest measurements, until the node has them.
     pub sample: Option<Sample>,
     /// Why the disk is not taking writes.
@@ -92,6 +93,7 @@ impl Shared {
             steps: activity.steps,
             accepted: activity.accepted,
             rejected: activity.rejected,
+            corruptions: activity.corruptions,
             trouble: activity.trouble.clone(),
             join_failure: failure.filter(|_| !node.rooted && !node.leading).cloned(),
             node,

@@ -4,7 +4,7 @@ use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 
 use parking_lot::Mutex;
-use relaywood_proto::{Excerpt, File, Node, NodeConfig, Round, StationId, UpdateId, Verdict};
+use relaywood_proto::{Flip, Node, Round, StationId, UpdateId, Verdict};
 use serde::{Deserialize, Serialize};
 
 use tokio::runtime::Builder;
@@ -12,6 +12,7 @@ use tokio::runtime::Builder;
 use crate::disk::StateFolder;
 use crate::driver::Driver;
 use crate::monitor::Monitor;
+use crate::restore::restore_node;
 use crate::shared::{Shared, StopGuard};
 use crate::{Config, Error, Result, Trainer};
 
@@ -49,6 +50,8 @@ pub struct Status {
     pub accepted: u64,
     /// Messages rejected.
     pub rejected: u64,
+    /// Times that it has found a flipped bit in itself, and restarted from its disk.
+    pub corruptions: u64,
     /// Why the disk is not taking writes, while that lasts.
     pub trouble: Option<String>,
     /// While the station has no parent and does not lead: why its last try to join failed.
@@ -119,6 +122,11 @@ impl Station {
         self.shared.wake.notify_one();
     }
 
+    /// For tests: see [`Node::flip_bit`].
+    pub fn flip_bit(&self, place: Flip, bit: usize) -> bool {
+        self.shared.node.lock().flip_bit(place, bit)
+    }
+
     /// How the station is doing.
     pub fn status(&self) -> Result<Status> {
         self.shared.status()
@@ -167,28 +175,6 @@ impl Drop for Station {
     }
 }
 
-fn restore_node(config: &mut Config, me: StationId, state: &mut StateFolder) -> Result<Node> {
-    let weights = config.weights.take();
-    let node_config = NodeConfig {
-        genesis: config.genesis.clone(),
-        me,
-        seed: rand::random(),
-        keys: Box::new(config.identity.clone()),
-        weights: weights.as_deref(),
-    };
-    let mut failure = None;
-    let mut read = |file| {
-        let records = state.read(file).map_err(|error| failure = Some(error)).unwrap_or_default();
-        let stand_in =
-            config.excerpt.as_ref().filter(|_| file == File::Books && records.is_empty());
-        stand_in.map_or(records, Excerpt::records)
-    };
-    let mut node = Node::new(node_config, &mut read, 0);
-    failure.map_or(Ok(()), Err)?;
-    state.halt.inspect(|cause| node.halt(*cause));
-    Ok(node)
-}
-
 /// The body of the station's thread.
 ///
 /// The model is loaded here, and not by the caller, because the allocator keeps a pool for each thread.
@@ -201,7 +187,7 @@ fn run_station(
 ) -> Result<()> {
     let is_large = config.genesis.settings.layout.is_large();
     let _helpers = is_large.then(relaywood_optim::spread::recruit);
-    let shared = Arc::new(Shared::new(restore_node(&mut config, me, &mut state)?));
+    let shared = Arc::new(Shared::new(restore_node(&mut config, me, &mut state, 0)?));
     let _guard = StopGuard(shared.clone());
     let monitor = Monitor::start(&mut config, me, &shared)?;
 

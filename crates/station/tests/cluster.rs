@@ -6,7 +6,9 @@ use std::net::{TcpListener, TcpStream};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use relaywood_proto::{self as proto, Genesis, Roster, Settings, StationId, Trust, UpdateId};
+use relaywood_proto::{
+    self as proto, Flip, FragmentId, Genesis, Halt, Roster, Settings, StationId, Trust, UpdateId,
+};
 use relaywood_station::monitor::Monitoring;
 use relaywood_station::record::{Fact, Reader};
 use relaywood_station::{Config, Error, Identity, Station, prepare_state};
@@ -120,6 +122,37 @@ fn stations_train_one_model_through_a_restart_and_their_records_agree() {
         let json: serde_json::Value =
             serde_json::from_str(&line.unwrap().to_json(StationId(4))).unwrap();
         assert_eq!(json["station"], 4);
+    }
+}
+
+#[test]
+fn a_leader_whose_bits_flip_is_repaired_three_times_and_then_halts() {
+    let run = Run::found(4);
+    let stations: Vec<_> = (0..4).map(|i| run.start(i)).collect();
+    train(&stations, 5);
+    let faulty =
+        wait_for("a leader", || stations.iter().find(|s| s.status().unwrap().node.leading));
+    let places = [Flip::Fragment(FragmentId(0)), Flip::Ledger, Flip::Steps(1), Flip::Ledger];
+    for (count, place) in (1..).zip(places) {
+        assert!(faulty.flip_bit(place, 30));
+        wait_for("a report", || (faulty.status().unwrap().corruptions == count).then_some(()));
+        if count < 4 {
+            train(&stations, 5);
+        }
+    }
+    let halted = wait_for("a halt", || faulty.check_working().err());
+    assert!(matches!(halted, Error::Halted(Halt::FaultyMachine(_))), "{halted}");
+    let is_report = |fact: &Fact| matches!(fact, Fact::Trouble(what) if what.contains("flipped"));
+    assert_eq!(run.facts(faulty.id().0).filter(is_report).count(), 4);
+
+    let faulty = faulty.id();
+    let healthy: Vec<_> = stations.into_iter().filter(|station| station.id() != faulty).collect();
+    train(&healthy, 5);
+    for station in &healthy {
+        let status = station.status().unwrap();
+        assert_eq!((status.corruptions, status.rejected), (0, 0));
+        let (_, weights) = wait_for("the model", || station.sealed_model().unwrap());
+        assert!(weights.iter().all(|weight| weight.abs() < 1.0));
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use raft::{ProgressState, SnapshotStatus, StateRole};
 
 use super::handover::Pace;
@@ -9,8 +10,7 @@ use super::seats::{Move, Watch};
 use super::wire::{Body, Position, Purpose, raft_id};
 use super::{Circumstances, Council, send};
 use crate::effects::Effects;
-use crate::sealer::Proposal;
-use crate::{Amendment, Chain, Link, Micros, SECOND, Settings, StationId, encode};
+use crate::{Amendment, Chain, Link, Micros, SECOND, Seal, Settings, StationId, encode};
 
 /// Each round puts an entry and a notice of commit on a member's link, so this is three rounds' worth.
 const SLOW_BACKLOG: u32 = 6;
@@ -70,13 +70,13 @@ impl Council {
     }
 
     /// Returns whether Raft took the proposal.
-    pub fn propose(&mut self, proposal: &Proposal) -> bool {
-        let purpose = Purpose::Seal(proposal.seal.round);
+    pub fn propose(&mut self, seal: &Seal, proposal: Bytes) -> bool {
+        let purpose = Purpose::Seal(seal.round);
         let taken = self.leading_term().is_some()
-            && self.raft.propose(encode(&purpose), encode(proposal)).is_ok();
+            && self.raft.propose(encode(&purpose), proposal.into()).is_ok();
         if let Some(office) = self.office.as_mut().filter(|_| taken) {
             let index = self.raft.raft.raft_log.last_index();
-            office.pace.note_proposal(index, proposal.seal.period_us.into());
+            office.pace.note_proposal(index, seal.period_us.into());
         }
         taken
     }

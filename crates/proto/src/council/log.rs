@@ -8,13 +8,19 @@ use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 use serde::{Deserialize, Serialize};
 
 use super::wire::{Base, Entry, Position, Purpose};
-use crate::{Round, StationId, encode};
+use crate::effects::Effects;
+use crate::node::flips::flipped;
+use crate::{Corruption, File, Halt, MS, Micros, Round, StationId, encode};
 
 /// The log of a founding member starts here, so that it is ahead of an empty one.
 const FOUNDING: Position = Position { term: 1, index: 1 };
 
 /// No real term or index comes near this, and no sum of a few below it overflows.
 const MAX_POSITION: u64 = 1 << 56;
+
+/// How often some of the entries are checked for flipped bits, and about how many bytes of them.
+const SCRUB_EVERY: Micros = 250 * MS;
+const SCRUB_BYTES: usize = 1 << 20;
 
 #[derive(Serialize, Deserialize)]
 enum Record {
@@ -36,6 +42,8 @@ pub(super) struct Log {
     pub applied: Base,
     entries: VecDeque<Entry>,
     hard: HardState,
+    /// When the last scrub was, and the entry that it reached.
+    scrubbed: (Micros, usize),
 }
 
 fn record(record: Record) -> Bytes {
@@ -164,6 +172,42 @@ impl Log {
             self.base.pass(entry);
             self.entries.pop_front();
         }
+    }
+
+    /// Checks the next few entries. An old one is next read when another member is in trouble, which is
+    /// the worst time to find that this one must restart.
+    pub fn scrub(&mut self, now: Micros) -> Result<(), Corruption> {
+        let (at, place) = &mut self.scrubbed;
+        if now - *at < SCRUB_EVERY {
+            return Ok(());
+        }
+        *at = now;
+        let mut bytes = 0;
+        for _ in 0..self.entries.len() {
+            *place = (*place + 1) % self.entries.len();
+            let entry = &self.entries[*place];
+            entry.is_intact().then_some(()).ok_or(Corruption::Proposal)?;
+            bytes += entry.data.len();
+            if bytes > SCRUB_BYTES {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Replaces the file, unless a bit has flipped in a proposal since it was written. Returns the records.
+    pub fn rewrite(&self, effects: &mut Effects) -> Vec<Bytes> {
+        let records = self.records();
+        if !self.entries.iter().all(Entry::is_intact) {
+            effects.halt(Halt::Corrupt(Corruption::Proposal));
+        }
+        effects.replace(File::Council, records.clone());
+        records
+    }
+
+    pub fn flip_bit(&mut self, bit: usize) -> Option<()> {
+        let entry = self.entries.iter_mut().rfind(|entry| !entry.data.is_empty())?;
+        flipped(&entry.data, bit).map(|data| entry.data = data)
     }
 
     /// The whole log, to replace the file.

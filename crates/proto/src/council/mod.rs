@@ -38,7 +38,7 @@ pub use self::wire::CouncilMessage;
 use self::wire::{Body, Entry, Purpose, RaftMessage, raft_id, station_of};
 use self::writes::Writes;
 use crate::effects::Effects;
-use crate::{Chain, File, Halt, Link, Message, Micros, Round, StationId};
+use crate::{Chain, Corruption, File, Halt, Link, Message, Micros, Round, StationId};
 
 /// A member with this many entries that it cannot drop takes no more.
 const MAX_ENTRIES: usize = 1 << 14;
@@ -182,6 +182,10 @@ impl Council {
         None
     }
 
+    pub fn flip_bit(&mut self, bit: usize) -> Option<()> {
+        self.raft.mut_store().flip_bit(bit)
+    }
+
     pub fn pop_committed(&mut self) {
         self.delivered += 1;
     }
@@ -235,7 +239,7 @@ impl Council {
             // The resignation has overtaken it, and it would put off the election.
             Some(MessageType::MsgAppend) if self.resigned_term == Some(message.term) => false,
             Some(MessageType::MsgAppend) => {
-                self.log().len() < MAX_ENTRIES && self.writes.has_room()
+                self.log().len() < MAX_ENTRIES && self.writes.has_room() && message.is_intact()
             }
             // It can only be from before our restart, and the library would panic.
             Some(MessageType::MsgHeartbeat) => {
@@ -271,6 +275,7 @@ impl Council {
         {
             _ = self.raft.step(message);
         }
+        effects.require(self.raft.mut_store().scrub(now));
         self.advance_rejoin(now, around, timeout, effects);
         self.tick(now, around, timeout, effects);
         self.advance_writes(now, effects);
@@ -279,7 +284,7 @@ impl Council {
             self.retained = (self.retained.1, durable);
             let index = self.delivered.min(self.raft.raft.raft_log.applied);
             self.raft.mut_store().compact(index, self.retained.0);
-            effects.replace(File::Council, self.log().records());
+            self.log().rewrite(effects);
         }
     }
 
@@ -299,7 +304,11 @@ impl Council {
             if message.msg_type == MessageType::MsgAppend && (backlog >= room || self.spares(to)) {
                 self.raft.report_unreachable(message.to);
             } else {
-                send(to, Body::Raft(RaftMessage::from_raft(now, &message)), effects);
+                let message = RaftMessage::from_raft(now, &message);
+                if !message.is_intact() {
+                    effects.halt(Halt::Corrupt(Corruption::Proposal));
+                }
+                send(to, Body::Raft(message), effects);
             }
         }
     }

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use super::wire::{Body, Standing};
 use super::{Council, CouncilMessage, send};
 use crate::effects::Effects;
-use crate::{File, Round, StationId};
+use crate::{Round, StationId};
 
 #[derive(Default)]
 pub(crate) struct Outsider {
@@ -37,8 +37,7 @@ impl Council {
     /// Gives up the seat. The entries stay, since a later seat may need them to rebuild the model.
     pub fn leave(self, effects: &mut Effects) -> Outsider {
         let standing = self.standing();
-        let records = self.log().records();
-        effects.replace(File::Council, records.clone());
+        let records = self.log().rewrite(effects);
         Outsider { records, standing }
     }
 }

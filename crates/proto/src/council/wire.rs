@@ -8,6 +8,7 @@ use protobuf::{Message as _, ProtobufEnum as _};
 use raft::eraftpb::{self, ConfChange, ConfChangeType, ConfState, EntryType, MessageType};
 use serde::{Deserialize, Serialize};
 
+use crate::replay::Proposal;
 use crate::{Micros, Round, StationId, encode};
 
 /// A message between members of the council.
@@ -165,6 +166,10 @@ impl Purpose {
 }
 
 impl Entry {
+    pub fn is_intact(&self) -> bool {
+        !matches!(self.purpose, Purpose::Seal(_)) || Proposal::is_intact(&self.data)
+    }
+
     pub fn from_raft(entry: &eraftpb::Entry) -> Entry {
         let purpose = Purpose::of(entry);
         let data =
@@ -241,6 +246,11 @@ impl RaftMessage {
             ) || matches!(kind, MsgRequestPreVote | MsgRequestPreVoteResponse)
                 || matches!(kind, MsgRequestVote | MsgRequestVoteResponse)
         })
+    }
+
+    /// Whether no bit has flipped in the proposals that it carries.
+    pub fn is_intact(&self) -> bool {
+        self.entries.iter().all(Entry::is_intact)
     }
 
     pub fn from_raft(now: Micros, message: &eraftpb::Message) -> RaftMessage {

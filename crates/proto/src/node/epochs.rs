@@ -120,7 +120,9 @@ impl Node {
     }
 
     fn send_books(&mut self, link: Link) {
-        if let Some(ours) = self.chain.excerpt() {
+        if let Some(ours) = self.chain.excerpt()
+            && self.effects.require(self.chain.verify()).is_some()
+        {
             self.effects.send(link, Message::Correction(Box::new(ours)));
         }
     }

@@ -5,11 +5,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use super::Node;
+use crate::replay::{Failure, Replay, Replayed};
 use crate::replica::{Fragment, Sealed};
 use crate::strain::Route;
 use crate::{
-    Amendment, Books, Chain, EdgeId, Entry, Event, Excerpt, FragmentId, Link, Message, Micros,
-    Packed, Rejection, Remainder, Round, Seal, StationId, Vector,
+    Amendment, Books, Chain, EdgeId, Entry, Event, Excerpt, FragmentId, Halt, Link, Message,
+    Micros, Packed, Rejection, Remainder, Round, Seal, StationId, Vector,
 };
 
 /// A round's whole sum, with its coded form if it came that way.
@@ -52,7 +53,7 @@ impl Node {
             }
             _ => None,
         };
-        self.apply(seal, sum)
+        self.apply(seal, sum, Route::Tree)
     }
 
     /// A seal has come from the parent, with a sum of this many bytes.
@@ -77,39 +78,69 @@ impl Node {
 
     /// Carries out a seal that is the chain's next, or an older one that a fragment still awaits.
     /// Nothing changes unless everything checks.
-    pub(super) fn apply(&mut self, seal: Arc<Seal>, sum: Option<Whole>) -> Result<(), Rejection> {
-        let manifest = if seal.round > self.chain.round() {
-            Some(self.chain.check_next(&seal, &*self.keys)?)
-        } else {
-            self.chain.check_signature(&seal, &*self.keys)?;
-            None
+    pub(super) fn apply(
+        &mut self,
+        seal: Arc<Seal>,
+        sum: Option<Whole>,
+        route: Route,
+    ) -> Result<(), Rejection> {
+        let id = self.chain.layout().fragment_of(seal.round);
+        let before = self.replica.get(id).filter(|_| self.replica.awaits(seal.round));
+        let replay = Replay {
+            chain: &self.chain,
+            replica: &self.replica,
+            keys: &*self.keys,
+            seal: &seal,
+            sum: sum.as_ref().map(|sum| &*sum.vector),
+            before,
+            after: sum.as_ref().and_then(|sum| sum.after.as_ref()),
         };
-        if sum.as_ref().is_some_and(|sum| sum.vector.digest() != seal.sum) {
-            return Err(Rejection::Mismatch("the seal's digest of the sum"));
-        }
-        if let Some(sum) = sum.as_ref().filter(|_| self.replica.awaits(seal.round)) {
-            let id = self.chain.layout().fragment_of(seal.round);
-            match self.replica.step(&seal, &sum.vector, sum.after.clone()) {
-                Ok(moved) => self.effects.event(Event::Stepped { round: seal.round, moved }),
-                // The seal and the sum are good, so it is our copy that is not. It will be fetched.
-                Err(Rejection::Mismatch(_)) => {
-                    self.replica.set(id, None);
-                    self.asked.remove(&id);
-                }
-                Err(rejection) => return Err(rejection),
+        let is_unconfirmed = before.is_some() && self.replica.current(&self.chain, id).is_none();
+        let Replayed { chain, fragment } = match replay.run() {
+            Ok(replayed) => replayed,
+            Err(Failure::Unproven(reason)) => return Err(reason),
+            Err(Failure::Corrupt(part)) => {
+                self.halt(Halt::Corrupt(part));
+                return Ok(());
             }
-        }
+            // The books do not vouch for our copy, which may be of a history that was given up.
+            Err(Failure::Diverged(_)) if is_unconfirmed => {
+                self.replica.set_aside(id);
+                self.asked.remove(&id);
+                return self.apply(seal, sum, route);
+            }
+            Err(Failure::Diverged(reason)) => {
+                self.refuse_seal(&seal, route);
+                return Err(reason);
+            }
+        };
         self.progress_at = self.now;
+        let manifest = chain.map(|(chain, manifest)| {
+            self.chain = chain;
+            manifest
+        });
+        if let Some((fragment, moved)) = fragment {
+            self.replica.set(&self.chain, id, fragment);
+            self.effects.event(Event::Stepped { round: seal.round, moved });
+        }
         if let Some(manifest) = manifest {
             self.extend_chain(seal, manifest.into(), sum);
         }
         Ok(())
     }
 
+    /// A signed seal does not replay on a state that we have verified, so we keep that state. The first
+    /// time, it may be a lie of the parent's that never committed. If it has, nothing can follow.
+    fn refuse_seal(&mut self, seal: &Seal, route: Route) {
+        let is_second_time = self.refused_seal.replace(seal.digest()) == Some(seal.digest());
+        if is_second_time || matches!(route, Route::Raft) {
+            self.halt(Halt::BadSeal { round: seal.round, signer: seal.signer });
+        }
+    }
+
+    /// Tells the other parts of the seal that the chain has just taken.
     fn extend_chain(&mut self, seal: Arc<Seal>, manifest: Arc<[Entry]>, sum: Option<Whole>) {
         let round = seal.round;
-        self.chain.enter(&seal, &manifest);
-        self.chain.set_head(seal.clone());
         self.applied_at = self.now;
         self.usual_entries = (3 * self.usual_entries + manifest.len()) / 4;
         let sum_bytes = sum.as_ref().and_then(|sum| Some(sum.packed.as_ref()?.0.len()));
@@ -190,10 +221,10 @@ impl Node {
         if self.replica.current(&self.chain, id).is_none() {
             let fragment = Fragment::from_tensors(mark.round, tensors, self.chain.layout().len(id));
             let fragment = fragment.filter(|fragment| fragment.digest == mark.state);
-            self.replica.set(
-                id,
-                Some(fragment.ok_or(Rejection::Mismatch("the books' digest of the state"))?),
-            );
+            let fragment = fragment.ok_or(Rejection::Mismatch("the books' digest of the state"))?;
+            self.effects.require(self.replica.replaced(id).map_or(Ok(()), Fragment::verify));
+            self.replica.check_image(id, &fragment, self.chain.books().mandate.epoch())?;
+            self.replica.set(&self.chain, id, fragment);
             self.progress_at = self.now;
         }
         Ok(())

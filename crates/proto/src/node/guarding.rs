@@ -9,6 +9,8 @@ use crate::{Amendment, Entry, Link, Message, Parcel, Rejection, Round, Seal, Sta
 impl Node {
     /// Records a message that no honest station would have sent.
     pub(super) fn reject(&mut self, link: Link, reason: Rejection) {
+        // With corrupt books we would take honest messages for wrong ones.
+        self.effects.require(self.chain.verify());
         self.effects.reject(link.peer(), reason);
         self.conduct.note_offence(self.now, link, self.period());
     }

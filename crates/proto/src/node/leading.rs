@@ -8,14 +8,15 @@ use super::following::Whole;
 use crate::council::{Circumstances, Council};
 use crate::guard::Quarantines;
 use crate::links::BEAT;
-use crate::sealer::{Desk, MAX_WINDOW, Proposal, Sealer};
+use crate::replay::Proposal;
+use crate::sealer::{Desk, MAX_WINDOW, Sealer};
 use crate::steward::Steward;
 use crate::strain::Route;
 use crate::table::Summary;
 use crate::vouchers;
 use crate::{
-    Amendment, CouncilMessage, Event, Micros, Order, Rejection, Report, Round, SECOND, Seal,
-    StationId,
+    Amendment, Corruption, CouncilMessage, Event, Micros, Order, Rejection, Report, Round, SECOND,
+    Seal, StationId,
 };
 
 /// A station whose trainer has given no norm this long after it could start is taken to be only a relay.
@@ -37,6 +38,10 @@ pub(super) struct Leadership {
 impl Node {
     pub(super) fn sealer(&self) -> Option<&Sealer> {
         self.leadership.as_ref()?.sealer.as_ref()
+    }
+
+    pub(super) fn sealer_mut(&mut self) -> Option<&mut Sealer> {
+        self.leadership.as_mut()?.sealer.as_mut()
     }
 
     /// Stops vouching for the horizon, since a later leader may have moved it.
@@ -202,16 +207,14 @@ impl Node {
     }
 
     fn apply_proposal(&mut self, round: Round, bytes: &[u8]) {
-        let proposal = postcard::from_bytes(bytes).map_err(|_| Rejection::Malformed("a proposal"));
-        let applied = proposal.and_then(|Proposal { seal, sum }| {
-            let ours = self.sealer().filter(|_| seal.signer == self.me);
-            let sum = match ours.and_then(|sealer| sealer.outcome(&seal)) {
-                Some((after, vector)) => Whole { vector, packed: Some(sum), after: Some(after) },
-                None => self.unpack_whole(round, sum)?,
-            };
-            self.apply(seal, Some(sum))
-        });
-        if let Err(reason) = applied {
+        let proposal = Proposal::decode(bytes).ok_or(Corruption::Proposal);
+        let Some(Proposal { seal, sum }) = self.effects.require(proposal) else { return };
+        let ours = self.sealer().filter(|_| seal.signer == self.me);
+        let sum = match ours.and_then(|sealer| sealer.outcome(&seal)) {
+            Some((after, vector)) => Ok(Whole { vector, packed: Some(sum), after: Some(after) }),
+            None => self.unpack_whole(round, sum),
+        };
+        if let Err(reason) = sum.and_then(|sum| self.apply(seal, Some(sum), Route::Raft)) {
             self.effects.reject(self.me, reason);
         }
     }
@@ -269,8 +272,8 @@ impl Node {
         };
         let due = if self.is_in_lockstep() {
             // The schedule is kept current, or the usual rules would take over with arrears.
-            let sealer = self.leadership.as_mut().and_then(|leadership| leadership.sealer.as_mut());
-            sealer.into_iter().for_each(|sealer| sealer.forgive_arrears(self.now));
+            let now = self.now;
+            self.sealer_mut().into_iter().for_each(|sealer| sealer.forgive_arrears(now));
             self.refresh_row();
             self.step_is_due(schedule.round) && self.may_seal(&self.summary())
         } else {
@@ -283,8 +286,8 @@ impl Node {
         self.refresh_row();
         let (report, summary) = (self.report(), self.summary());
         if !self.may_seal(&summary) {
-            let sealer = self.leadership.as_mut().and_then(|leadership| leadership.sealer.as_mut());
-            sealer.into_iter().for_each(|sealer| sealer.postpone(self.now + BEAT / 5));
+            let until = self.now + BEAT / 5;
+            self.sealer_mut().into_iter().for_each(|sealer| sealer.postpone(until));
             return;
         }
         let mut amendments = self.amendments(&report, &summary);
@@ -304,7 +307,8 @@ impl Node {
             bottleneck_mbit: self.plan.bottleneck_mbit(),
         };
         let proposal = sealer.propose(self.now, &desk, self.relay.get(schedule.round), amendments);
-        if !proposal.is_some_and(|proposal| council.propose(&proposal)) {
+        let Some(proposal) = self.effects.require(proposal) else { return };
+        if !proposal.is_some_and(|(seal, bytes)| council.propose(&seal, bytes)) {
             council.resign();
         }
         self.announce_schedule(schedule);

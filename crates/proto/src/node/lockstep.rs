@@ -128,7 +128,7 @@ impl Node {
             // What an orphan brings after that is sent on too, in case it is still in time.
             let open = self.relay.iter_mut().find(|(open, _)| *open == round);
             if let Some(sum) = open.and_then(|(_, open)| open.take_inward(self.now)) {
-                let packed = sum.pack();
+                let Some(packed) = self.effects.require(sum.pack()) else { return };
                 self.effects
                     .send(link, super::relaying::parcel(edge, self.now, round, sum, packed));
             }

@@ -4,6 +4,7 @@
 mod census;
 mod connections;
 mod epochs;
+pub(crate) mod flips;
 mod following;
 mod guarding;
 mod leading;
@@ -23,6 +24,7 @@ use relaywood_optim::{Params, Sample};
 
 pub use self::census::Sighting;
 use self::epochs::Epochs;
+pub use self::flips::Flip;
 use self::leading::Leadership;
 use self::lockstep::Barrier;
 use self::offering::{Cadence, Fence};
@@ -43,8 +45,8 @@ use crate::strain::Strain;
 use crate::table::Table;
 use crate::uplink::Uplink;
 use crate::{
-    Chain, Event, File, FragmentId, Genesis, Halt, Incarnation, Keys, Micros, Output, Plan, Round,
-    Schedule, StationId, Ticket, Write,
+    Chain, Digest, Event, File, FragmentId, Genesis, Halt, Incarnation, Keys, Micros, Output, Plan,
+    Round, Schedule, StationId, Ticket, Write,
 };
 
 /// What a node starts from, besides its disk.
@@ -102,6 +104,8 @@ pub struct Node {
     progress_at: Micros,
     /// The fragments that the present parent has been asked for.
     asked: BTreeSet<FragmentId>,
+    /// The last signed seal that did not replay.
+    refused_seal: Option<Digest>,
 
     outbox: Outbox,
     cadence: Cadence,
@@ -176,6 +180,7 @@ impl Node {
             applied_at: now,
             progress_at: now,
             asked: BTreeSet::new(),
+            refused_seal: None,
             outbox,
             cadence: Cadence::new(now, &layout),
             fence: Fence::new(now, first_start),
@@ -268,6 +273,11 @@ impl Node {
         if let Some(Output::Event(event)) = &output {
             self.census.note_event(self.now, self.me, event);
         }
+        if let Some(Output::Event(Event::Halted(_))) = output {
+            // The model goes too, to make room for the copy that a restart reads.
+            (self.council, self.leadership) = (None, None);
+            self.replica.clear();
+        }
         output
     }
 
@@ -280,7 +290,6 @@ impl Node {
     fn advance(&mut self) {
         self.effects.wake_at = self.now + 2 * BEAT;
         if self.halted().is_some() {
-            (self.council, self.leadership) = (None, None);
             return;
         }
         self.advance_council();
@@ -311,9 +320,13 @@ impl Node {
         Some(&self.replica.current(&self.chain, fragment)?.params)
     }
 
-    /// Every fragment's sealed state, unless any is catching up.
+    /// Every fragment's sealed state, unless any is catching up or is corrupt. This hashes the model.
     pub fn all_params(&self) -> Option<Vec<Arc<Params>>> {
-        self.chain.layout().fragment_ids().map(|fragment| self.params(fragment).cloned()).collect()
+        let verified = |id| {
+            let fragment = self.replica.current(&self.chain, id)?;
+            fragment.verify().ok().map(|()| fragment.params.clone())
+        };
+        self.chain.layout().fragment_ids().map(verified).collect()
     }
 
     /// When each round closes here.

@@ -183,7 +183,7 @@ impl Node {
                 let on_time = sent == 0 && (0..schedule.period).contains(&(self.now - close));
                 let sent_at =
                     if on_time && self.cadence.just_closed(self.now) { close } else { self.now };
-                let packed = sum.pack();
+                let Some(packed) = self.effects.require(sum.pack()) else { return };
                 self.effects.send(link, parcel(parent.edge, sent_at, round, sum, packed));
             }
         }

@@ -1,6 +1,6 @@
-//! No fault makes one honest station take another for a liar, or halt.
+//! No fault makes one honest station take another for a liar, or halt for good.
 
-use relaywood_proto::{Event, Rejection, StationId};
+use relaywood_proto::{Event, Halt, Rejection, StationId};
 
 use super::{Checked, Checker, require};
 use crate::{Happening, Record, Scenario};
@@ -29,7 +29,8 @@ impl Checker for Honest {
             require!(fair, "station {station} rejected a message from {peer}: {reason}");
         }
         if let Happening::Event(Event::Halted(cause)) = what {
-            require!(record.is_liar(station), "station {station} halted: {cause}");
+            let is_flip = matches!(cause, Halt::Corrupt(_));
+            require!(is_flip || record.is_liar(station), "station {station} halted: {cause}");
         }
         Ok(())
     }

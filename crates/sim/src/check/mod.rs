@@ -5,6 +5,7 @@ mod checkpoints;
 mod close;
 mod cut_off;
 mod exactly_once;
+mod flips;
 mod honest;
 mod norm_bound;
 pub(crate) mod progress;
@@ -81,6 +82,7 @@ pub(crate) fn all(scenario: &Scenario) -> Vec<Box<dyn Checker>> {
         Box::new(progress::Smooth::default()),
         Box::new(bounded::Bounded::new(scenario)),
         Box::new(checkpoints::Checkpoints::default()),
+        Box::new(flips::Flips::default()),
         Box::new(honest::Honest::new(scenario)),
     ]
 }

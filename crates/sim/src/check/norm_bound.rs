@@ -33,7 +33,8 @@ impl Checker for NormBound {
 
     fn inspect(&mut self, record: &Record, station: StationId, node: &Node) -> Checked {
         for fragment in record.layout.fragment_ids() {
-            let Some(params) = node.params(fragment) else { continue };
+            let is_sealed = |_: &_| !record.holds_flip(station, fragment, node);
+            let Some(params) = node.params(fragment).filter(is_sealed) else { continue };
             let round = node.chain().books().marks[fragment.index()].round;
             let seen =
                 self.seen.entry((station, fragment)).or_insert_with(|| (round, params.clone()));

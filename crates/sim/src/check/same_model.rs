@@ -174,6 +174,7 @@ impl Checker for SameModel {
             let steps = (round.0 + fragments - 1 - u64::from(fragment.0)) / fragments;
             let expected = &self.replay[fragment.index()][steps as usize];
             let right = node.params(fragment).is_none_or(|params| **params == *expected);
+            let right = right || record.holds_flip(station, fragment, node);
             require!(right, "station {station} has the wrong {fragment:?} at round {round}");
         }
         Ok(())

@@ -85,9 +85,12 @@ impl StateFolder {
             TryLockError::WouldBlock => Error::Locked(path.to_owned()),
             TryLockError::Error(cause) => Error::disk("lock", &lock_path)(cause),
         })?;
+        StateFolder::open(path, owner(run, me), lock)
+    }
+
+    fn open(path: &Path, owner: Digest, lock: fs::File) -> Result<StateFolder> {
         // The last process may have died between a rename and the sync of its folder.
-        sync_parent(&lock_path).map_err(Error::disk("sync", path))?;
-        let owner = owner(run, me);
+        sync_parent(&path.join("lock")).map_err(Error::disk("sync", path))?;
         Ok(StateFolder {
             path: path.to_owned(),
             owner,
@@ -143,7 +146,9 @@ impl StateFolder {
             outbox: Writer::spawn("outbox", outbox, Some(before_outbox_replace), reports.clone())?,
             council: Writer::spawn("council", council, None, reports.clone())?,
             checkpoint: Writer::spawn("checkpoint", self.logs, None, reports)?,
-            _lock: self.lock,
+            path: self.path,
+            owner: self.owner,
+            lock: self.lock,
         })
     }
 }
@@ -154,7 +159,9 @@ pub(crate) struct Disk {
     outbox: Writer,
     council: Writer,
     checkpoint: Writer,
-    _lock: fs::File,
+    path: PathBuf,
+    owner: Digest,
+    lock: fs::File,
 }
 
 impl Disk {
@@ -165,6 +172,14 @@ impl Disk {
             File::Books | File::Fragment(_) => &self.checkpoint,
         };
         writer.submit(ticket, write);
+    }
+
+    /// The folder as a new start would find it. The lock is never let go of.
+    pub fn reopen(&mut self) -> Result<StateFolder> {
+        // A write that fails now is lost, as in a crash.
+        self.close().ok();
+        let lock = self.lock.try_clone().map_err(Error::disk("lock", &self.path))?;
+        StateFolder::open(&self.path, self.owner, lock)
     }
 
     /// Waits for every write that has been submitted.

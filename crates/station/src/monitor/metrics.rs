@@ -111,6 +111,7 @@ impl Scrape {
         self.put("disk_failing", "Whether its disk refuses writes.", status.trouble.is_some());
         let (cause, halted) = node.halted.map_or(("", 0.0), |cause| (cause.name(), 1.0));
         self.put_all("halted", "Whether bad state has stopped it.", ["cause"], [([cause], halted)]);
+        self.put("corruptions_total", "Flipped bits found here.", status.corruptions as f64);
         self.put("trainer_steps_total", "Gradients submitted.", status.steps as f64);
         self.put("updates_accepted_total", "Own updates made durable.", status.accepted as f64);
         self.put(
@@ -157,9 +158,11 @@ impl Sources {
             node.bulletins().next_back().filter(|(at, _)| now - at < node.silence_limit()).cloned();
         drop(node);
 
-        let (me, version) = (&chain.roster().0[self.me.index()], env!("CARGO_PKG_VERSION"));
-        let (id, region) = (self.me.to_string(), me.region.to_string());
-        let info = [([&*self.genesis.name, &*id, &*me.name, &*region, version], 1.0)];
+        // A station that has halted on its books may have only the genesis, and not be in that.
+        let (id, version) = (self.me.to_string(), env!("CARGO_PKG_VERSION"));
+        let me = chain.roster().0.get(self.me.index());
+        let (name, region) = me.map(|me| (&*me.name, me.region.to_string())).unwrap_or_default();
+        let info = [([&*self.genesis.name, &*id, name, &*region, version], 1.0)];
         scrape.put_all(
             "station_info",
             "Who this is.",

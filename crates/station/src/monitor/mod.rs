@@ -53,6 +53,8 @@ pub enum Monitoring {
 /// What the monitor's answers are made from.
 struct Sources {
     me: StationId,
+    /// The process's first. A node that is restarted within it draws another.
+    incarnation: Incarnation,
     genesis: Arc<Genesis>,
     shared: Arc<Shared>,
     hosts: Hosts,
@@ -83,9 +85,11 @@ impl Monitor {
     pub fn start(config: &mut Config, me: StationId, shared: &Arc<Shared>) -> Result<Option<Self>> {
         let address_file = config.state.join(ADDRESS_FILE);
         let Some(listener) = listen(&config.monitor)? else { return Ok(None) };
-        let url = publish(&listener, shared.node.lock().incarnation(), &address_file)?;
+        let incarnation = shared.node.lock().incarnation();
+        let url = publish(&listener, incarnation, &address_file)?;
         let sources = Arc::new(Sources {
             me,
+            incarnation,
             genesis: config.genesis.clone(),
             shared: shared.clone(),
             hosts: Hosts::new(config, me),

@@ -19,7 +19,6 @@ impl Sources {
             chain.roster().iter().map(|(id, _)| (id, node.sighting(id))).collect();
         let recent = node.bulletins().map(|(at, bulletin)| summary(now - at, bulletin)).collect();
         let curve = node.curve().points().to_vec();
-        let incarnation = node.incarnation().to_string();
         drop(node);
 
         let stations: Vec<_> =
@@ -30,7 +29,7 @@ impl Sources {
         Ok(Overview {
             run: self.genesis.name.clone(),
             station: self.me,
-            incarnation,
+            incarnation: self.incarnation.to_string(),
             ailment: self.ailment(),
             complete,
             leader: status.rooted.then_some(head),

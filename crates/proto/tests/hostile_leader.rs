@@ -1,0 +1,204 @@
+//! A real leaf under a real leader, whose messages the test forges. It has the leader's key.
+
+mod common;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use common::{LEAF, LEN, SPONSOR as LEADER, genesis, start_node};
+use relaywood_optim::{Params, Sample};
+use relaywood_proto::{
+    Books, Digest, EdgeId, Event, FragmentId, Halt, Lane, Link, MS, Message, Micros, Node, Output,
+    Packed, Remainder, Seal, StationId, Vector,
+};
+
+const NORM_BOUND: f32 = 1.0;
+const FRAGMENT: FragmentId = FragmentId(0);
+
+struct Pair {
+    nodes: [Node; 2],
+    now: Micros,
+    edge: EdgeId,
+    /// The messages that the leaf has rejected.
+    rejected: usize,
+}
+
+impl Pair {
+    /// A pair that has trained for five seconds.
+    fn new() -> Pair {
+        let mut genesis = genesis();
+        genesis.settings.norm_bound = NORM_BOUND;
+        let nodes = [LEADER, LEAF].map(|me| start_node(genesis.clone(), me));
+        let mut pair = Pair { nodes, now: 0, edge: EdgeId(0), rejected: 0 };
+        pair.wait(5000 * MS);
+        assert_ne!(pair.weights(), Some(vec![1.0; LEN]));
+        pair
+    }
+
+    fn wait(&mut self, span: Micros) {
+        let sample = Sample { step_s: 0.1, norm: 1.0, loss: 1.0, ..Sample::default() };
+        for _ in 0..span / (10 * MS) {
+            self.now += 10 * MS;
+            let mut mail = VecDeque::new();
+            for me in [LEADER, LEAF] {
+                self.nodes[me.index()].handle_sample(self.now, sample);
+                self.nodes[me.index()].handle_timeout(self.now);
+                self.drain(me, &mut mail);
+            }
+            while let Some((link, message)) = mail.pop_front() {
+                self.nodes[link.peer().index()].handle_message(self.now, far_end(link), message);
+                self.drain(link.peer(), &mut mail);
+            }
+        }
+    }
+
+    fn drain(&mut self, me: StationId, mail: &mut VecDeque<(Link, Message)>) {
+        let now = self.now;
+        while let Some(output) = self.nodes[me.index()].poll_output() {
+            let node = &mut self.nodes[me.index()];
+            match output {
+                Output::Write(ticket, _) => node.handle_synced(now, ticket),
+                Output::Cut(cut) => {
+                    node.handle_update(now, cut, node.chain().round(), vec![1; LEN])
+                }
+                Output::Dial(peer) => {
+                    node.handle_connected(now, Link::Out(peer));
+                    self.nodes[peer.index()].handle_connected(now, Link::In(me));
+                }
+                Output::Send(link, message) => {
+                    if let Message::Attach { edge, .. } = message {
+                        self.edge = edge;
+                    }
+                    if message.lane() == Lane::Bulk {
+                        node.handle_sent(now, link);
+                    }
+                    mail.push_back((link, message));
+                }
+                Output::Event(Event::Rejected { .. }) if me == LEAF => self.rejected += 1,
+                _ => {}
+            }
+        }
+    }
+
+    fn leaf(&self) -> &Node {
+        &self.nodes[LEAF.index()]
+    }
+
+    fn weights(&self) -> Option<Vec<f32>> {
+        Some(self.leaf().params(FRAGMENT)?.weights().to_vec())
+    }
+
+    /// The leaf's state, with something added to its first weight.
+    fn moved_by(&self, distance: f32) -> Params {
+        let tensors = self.leaf().params(FRAGMENT).unwrap().tensors();
+        let mut tensors: Vec<_> = tensors.into_iter().map(<[f32]>::to_vec).collect();
+        tensors[0][0] += distance;
+        Params::from_tensors(tensors).unwrap()
+    }
+
+    /// An empty seal some rounds on, and its books, which say that the model is now `state`.
+    fn forge(&self, rounds: u64, state: &Params) -> (Arc<Seal>, Books) {
+        let chain = self.leaf().chain();
+        let (round, state) = (chain.round() + rounds, Digest::of_params(state));
+        let mut books = chain.books().clone();
+        let mark = &mut books.marks[0];
+        (mark.round, mark.state, mark.at_rest) = (round, state, true);
+        let seal = Seal {
+            round,
+            state,
+            previous: chain.head_digest(),
+            manifest: relaywood_proto::PackedManifest::pack(&[], |_| None),
+            step: None,
+            sum: Vector::zeros(LEN).digest(),
+            books: Digest::of(&books),
+            amendments: Vec::new(),
+            ..Seal::clone(chain.head().unwrap())
+        };
+        (Arc::new(seal), books)
+    }
+
+    fn tell_leaf(&mut self, message: Message) {
+        self.nodes[LEAF.index()].handle_message(self.now, Link::Out(LEADER), message);
+        self.drain(LEAF, &mut VecDeque::new());
+    }
+
+    fn send_seal(&mut self, seal: Arc<Seal>) {
+        let remainder = Remainder::Whole(Packed::default());
+        self.tell_leaf(Message::Sealed { edge: self.edge, sent_at: self.now, seal, remainder });
+    }
+
+    fn send_image(&mut self, state: &Params) {
+        let bytes = |tensor: &[f32]| Bytes::from_iter(tensor.iter().flat_map(|v| v.to_le_bytes()));
+        let tensors = state.tensors().into_iter().map(bytes).collect();
+        self.tell_leaf(Message::Image { edge: self.edge, fragment: FRAGMENT, tensors });
+    }
+
+    /// Whether the leaf takes `state` as the result of ten rounds that it missed.
+    fn takes_image(mut self, state: &Params) -> bool {
+        let (seal, books) = self.forge(10, state);
+        self.tell_leaf(Message::Books { edge: self.edge, seal, books: Box::new(books) });
+        self.send_image(state);
+        assert_eq!(self.rejected, usize::from(self.weights().is_none()));
+        self.weights().is_some()
+    }
+}
+
+fn far_end(link: Link) -> Link {
+    let me = StationId(1 - link.peer().0);
+    if matches!(link, Link::Out(_)) { Link::In(me) } else { Link::Out(me) }
+}
+
+#[test]
+fn a_seal_that_does_not_replay_is_rejected_and_the_state_is_kept() {
+    let mut pair = Pair::new();
+    let (before, round, wrong) = (pair.weights(), pair.leaf().chain().round(), pair.moved_by(1e6));
+    pair.send_seal(pair.forge(1, &wrong).0);
+    pair.send_image(&wrong);
+    assert_eq!((pair.weights(), pair.rejected), (before, 1));
+
+    pair.wait(10_000 * MS);
+    assert!(pair.leaf().chain().round() > round + 50, "the true seals are followed again");
+}
+
+#[test]
+fn the_same_bad_seal_a_second_time_halts_the_station() {
+    let mut pair = Pair::new();
+    let seal = pair.forge(1, &pair.moved_by(1e6)).0;
+    pair.send_seal(seal.clone());
+    // The leaf has no other parent to go to. This one is kept from telling it of the true seals.
+    let first_edge = pair.edge;
+    while pair.edge == first_edge {
+        pair.now += 10 * MS;
+        let mut mail = VecDeque::new();
+        pair.nodes[LEAF.index()].handle_timeout(pair.now);
+        pair.drain(LEAF, &mut mail);
+        while let Some((link, message)) = mail.pop_front() {
+            if matches!(message, Message::Ping(_) | Message::Pulse(_)) {
+                pair.nodes[link.peer().index()].handle_message(pair.now, far_end(link), message);
+                pair.drain(link.peer(), &mut mail);
+            }
+        }
+    }
+    pair.send_seal(seal.clone());
+    assert_eq!(pair.leaf().halted(), Some(Halt::BadSeal { round: seal.round, signer: LEADER }));
+}
+
+#[test]
+fn an_image_is_taken_only_if_the_seals_that_it_replaces_could_have_led_to_it() {
+    // Ten steps move the weights by five norm bounds at most.
+    for (distance, is_lawful) in [(4.9, true), (5.1, false), (1e30, false), (f32::NAN, false)] {
+        let pair = Pair::new();
+        let state = pair.moved_by(distance * NORM_BOUND);
+        assert_eq!(pair.takes_image(&state), is_lawful, "{distance}");
+    }
+}
+
+#[test]
+fn an_image_whose_optimiser_state_is_not_finite_is_rejected() {
+    let pair = Pair::new();
+    let mut tensors: Vec<_> =
+        pair.moved_by(0.0).tensors().into_iter().map(<[f32]>::to_vec).collect();
+    tensors[1][0] = f32::INFINITY;
+    assert!(!pair.takes_image(&Params::from_tensors(tensors).unwrap()));
+}

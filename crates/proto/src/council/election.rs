@@ -12,7 +12,7 @@ use crate::{MS, Micros, SECOND, StationId};
 pub(super) const ELECTION_TICKS: usize = 10;
 pub(super) const HEARTBEAT_TICKS: usize = 2;
 /// Members stand for election one after another, this many ticks apart, so votes are seldom split.
-const STAGGER_TICKS: usize = 3;
+pub(super) const STAGGER_TICKS: usize = 3;
 const MIN_TIMEOUT: Micros = 220 * MS;
 const MOST_DOUBLINGS: u32 = 4;
 

@@ -5,9 +5,11 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use super::election::ELECTION_TICKS;
+use raft::eraftpb::MessageType;
+
+use super::election::{ELECTION_TICKS, STAGGER_TICKS};
 use super::log::Log;
-use super::wire::{Body, raft_id};
+use super::wire::{Body, RaftMessage, raft_id};
 use super::{Council, send};
 use crate::effects::Effects;
 use crate::{Micros, StationId};
@@ -85,6 +87,16 @@ impl Council {
         self.resigned_term = Some(term);
         for member in self.members() {
             send(member, Body::Resigned { term }, effects);
+        }
+    }
+
+    /// A leader's last entry can reach us and miss its successor, whom we then cannot vote for. We take
+    /// the next turn, rather than wait out a timeout. If it wins anyway, our pre-vote comes to nothing.
+    pub(super) fn follow_failed_successor(&mut self, message: &RaftMessage) {
+        let succeeds = message.kind() == Some(MessageType::MsgRequestVote)
+            && self.resigned_term.map(|term| term + 1) == Some(message.term);
+        if succeeds && message.log < self.log().last() && self.raft.raft.leader_id == 0 {
+            self.raft.raft.election_elapsed = ELECTION_TICKS + STAGGER_TICKS;
         }
     }
 

@@ -260,9 +260,10 @@ impl Council {
             }
             kind => kind.is_some(),
         };
-        if let Some(message) = message.to_raft(from, self.me).filter(|_| takes) {
+        if let Some(stepped) = message.to_raft(from, self.me).filter(|_| takes) {
             // Raft refuses messages from stations that it does not count as members. That is no fault.
-            _ = self.raft.step(message);
+            _ = self.raft.step(stepped);
+            self.follow_failed_successor(&message);
         }
     }
 

@@ -38,6 +38,7 @@ are from the code of the time. [results.md](results.md) has the latest ones.
 
 - [sponsors.md](sponsors.md): why a partly trusted station no longer waits at a repair
 - [strangers-and-bounds.md](strangers-and-bounds.md): idle callers, decoding, and the size of the record
+- [flipped-bits.md](flipped-bits.md): a leader that checks its own work, and bad state that stops a station
 - [norm-bound.md](norm-bound.md), [budgets.md](budgets.md) and [flip-defence.md](flip-defence.md)
 
 **Scale, and real models**

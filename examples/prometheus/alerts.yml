@@ -60,12 +60,20 @@ groups:
           description: If it answers at all, its /health says why.
 
       - alert: RelaywoodStationHalted
-        expr: relaywood_halted == 1
+        expr: relaywood_halted{cause!="corrupt"} == 1
         labels:
           severity: page
         annotations:
           summary: "{{ $labels.instance }} has halted on bad state: {{ $labels.cause }}."
           description: It will not recover by itself. Its /health names the remedy.
+
+      - alert: RelaywoodBitFlipped
+        expr: increase(relaywood_corruptions_total[1h]) > 0
+        labels:
+          severity: ticket
+        annotations:
+          summary: "A bit has flipped in the memory or the arithmetic of {{ $labels.instance }}."
+          description: The station has repaired itself. Test that machine's memory. Its log says where the bit was.
 
       - alert: RelaywoodDiskFailing
         expr: relaywood_disk_failing == 1

@@ -39,6 +39,8 @@ tests:
         values: 1x120 0x60
       - series: relaywood_halted{instance="a"}
         values: 0x120 1x60
+      - series: relaywood_corruptions_total{instance="a"}
+        values: 0x120 1x60
       - series: relaywood_disk_failing{instance="a"}
         values: 0x120 1x60
       - series: relaywood_updates_settled_total{instance="a",verdict="refused"}
@@ -51,4 +53,4 @@ tests:
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 170m
         exp_samples:
-          - { labels: "{}", value: 9 }
+          - { labels: "{}", value: 10 }

@@ -90,6 +90,10 @@ impl Log {
         Ok(aside)
     }
 
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
     /// Adds records durably. After an error, call it again with the same records first.
     pub fn append(&mut self, records: &[Bytes]) -> Result<()> {
         if self.synced_len == 0 {

@@ -1,6 +1,7 @@
 //! The state folder: the protocol's files, and the threads that write them. See `docs/disk.md`.
 
 mod log;
+mod older;
 mod writer;
 
 use std::collections::BTreeMap;

@@ -10,6 +10,7 @@ use relaywood_proto::{File, Ticket, Write};
 use tokio::sync::mpsc::UnboundedSender;
 
 use super::log::Log;
+use super::older::Older;
 use crate::{Error, Result};
 
 const RETRY_AFTER: Duration = Duration::from_millis(500);
@@ -82,7 +83,14 @@ impl Writer {
         reports: UnboundedSender<DiskEvent>,
     ) -> Result<Writer> {
         let queue = Arc::<(Mutex<Queue>, Condvar)>::default();
-        let worker = Worker { name, logs, before_replace, reports, queue: queue.clone() };
+        let worker = Worker {
+            name,
+            logs,
+            older: Older::default(),
+            before_replace,
+            reports,
+            queue: queue.clone(),
+        };
         let thread = thread::Builder::new().name(name.to_owned()).spawn(|| worker.run());
         Ok(Writer { queue, thread: Some(thread.map_err(Error::Threads)?) })
     }
@@ -109,6 +117,7 @@ impl Drop for Writer {
 struct Worker {
     name: &'static str,
     logs: BTreeMap<File, Log>,
+    older: Older,
     before_replace: Option<BeforeReplace>,
     reports: UnboundedSender<DiskEvent>,
     queue: Arc<(Mutex<Queue>, Condvar)>,
@@ -150,6 +159,9 @@ impl Worker {
             return log.append(&write.records);
         }
         self.before_replace.as_mut().map_or(Ok(()), |before| before())?;
+        if matches!(write.file, File::Books | File::Fragment(_)) {
+            self.older.before_replacing(log.path(), Instant::now());
+        }
         log.replace(&write.records)
     }
 

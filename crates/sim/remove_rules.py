@@ -81,7 +81,8 @@ class Copy:
 
     def failed_tests(self, file: str, name: str) -> Iterator[tuple[Probe, str]]:
         only = [name, "--exact"] if name else []
-        test = self.cargo("test", f"--test={file}", "--", f"--test-threads={self.threads}", *only)
+        target = ["-p", "relaywood-proto", f"--test={file}"]
+        test = self.cargo("test", *target, "--", f"--test-threads={self.threads}", *only)
         failed = re.findall(r"thread '(\w+)'.* panicked at .*\n(.*)", test.stdout)
         if test.returncode and not failed:
             sys.exit(test.stderr)
@@ -107,7 +108,8 @@ class Copy:
 
 def probes(last_time: Probe | None, seeds: int) -> list[Probe]:
     """Where to look, cheapest first. A seed's course changes with the protocol, so one may miss."""
-    files = sorted(path.stem for path in (SIM / "tests").glob("*.rs") if path.stem != "seeds")
+    tests = [*sorted(ROOT.glob("crates/proto/tests/*.rs")), *sorted(SIM.glob("tests/*.rs"))]
+    files = [path.stem for path in tests if path.stem != "seeds"]
     is_gone = last_time and last_time[0] == "test" and last_time[1] not in files
     return [
         *([last_time] if last_time and not is_gone else []),

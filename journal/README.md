@@ -23,6 +23,8 @@ are from the code of the time. [results.md](results.md) has the latest ones.
 - [gauges.md](gauges.md): measuring a slow link rather than its queue
 - [leaving-a-parent.md](leaving-a-parent.md): a relay that swallows sums, and two needless moves
 - [limits-in-sweeps.md](limits-in-sweeps.md): why `outages` refuses updates and down-weights none
+- [the-weight-of-a-backlog.md](the-weight-of-a-backlog.md): work that was scaled to nothing off the record, and what replaced that
+- [many-fragments.md](many-fragments.md): a slightly slow disk, an election that never ended, and a simulated day
 - [operator.md](operator.md): orders, the close of a run, and recovery
 - [census.md](census.md): how any station answers for the whole run
 

@@ -122,6 +122,11 @@ def probes(last_time: Probe | None, seeds: int) -> list[Probe]:
     ]
 
 
+def save(caught_by: dict[str, Probe]) -> None:
+    lines = [f"{json.dumps(name)}: {json.dumps(caught_by[name])}" for name in sorted(caught_by)]
+    CAUGHT_BY.write_text("{\n" + ",\n".join(lines) + "\n}\n")
+
+
 def remove_all(rules: list[dict], seeds: int, jobs: int, threads: int) -> bool:
     """Whether every removal is caught by something that passes while the rule is in place."""
     sources, patches = read_sources(), {rule["name"]: patched(rule) for rule in rules}
@@ -153,10 +158,7 @@ def remove_all(rules: list[dict], seeds: int, jobs: int, threads: int) -> bool:
         for name, objection in zip(patches, pool.map(remove, patches), strict=True):
             all_caught &= bool(objection)
             print(f"| {name} | {objection or 'NOTHING'} |", flush=True)
-    lines = [
-        f"{json.dumps(name)}: {json.dumps(probe)}" for name, probe in sorted(caught_by.items())
-    ]
-    CAUGHT_BY.write_text("{\n" + ",\n".join(lines) + "\n}\n")
+            save(caught_by.copy())
     return all_caught
 
 

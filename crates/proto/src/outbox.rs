@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// With this many sweeps of updates waiting, the station stops accepting. A station that is cut off
-/// logs ever more rarely, and ten days of a large model's work take about 40.
+/// logs ever more rarely, and ten days of a large model's work take about 45.
 const MAX_SWEEPS: usize = 64;
 /// The same, for their bytes: as much as two more copies of the weights.
 const MAX_BYTES_PER_VALUE: usize = 8;

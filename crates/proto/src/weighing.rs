@@ -57,7 +57,9 @@ impl Weigher {
     /// The sweeps of work in an update that is cut at `at`. The first after a start stands for one
     /// sweep or one step, however long the station had to wait before it could log anything.
     pub fn mass(&self, fragment: FragmentId, at: Micros, pace: Pace) -> f32 {
-        let since = |latest: Latest| (self.worked(at, pace) - latest.worked).max(0);
+        // A step that ends a pause counts, although the clock stood still for it.
+        let least = pace.step.clamp(1, pace.sweep / 2);
+        let since = |latest: Latest| (self.worked(at, pace) - latest.worked).max(least);
         let covered = self.latest[fragment.index()].map_or(pace.step.max(pace.sweep), since);
         covered as f32 / pace.sweep as f32
     }
@@ -110,6 +112,14 @@ mod tests {
         assert_eq!(weigher.mass(FIRST, 99 * SECOND, PACE), 3.0);
         weigher.note_step(99 * SECOND, PACE);
         assert_eq!(weigher.mass(FIRST, 100 * SECOND, PACE), 4.0);
+    }
+
+    #[test]
+    fn the_step_that_ends_a_pause_is_not_lost() {
+        let mut weigher = after_one_update();
+        weigher.note_update((FIRST, 3.0), 50 * SECOND, Round(7), PACE);
+        weigher.note_step(99 * SECOND, PACE);
+        assert_eq!(weigher.mass(FIRST, 99 * SECOND, PACE), 0.5);
     }
 
     #[test]

@@ -50,6 +50,24 @@ objection: from 200 seeds, from the directed tests, or from more seeds of both f
 
 No trusted station lies in the simulator, so the vouchers behind a catch-up have a unit test instead.
 
+## The station table and the close
+
+These came later, and were removed on the protocol of their time. Runs with `--ending` are searched too.
+
+| rule removed | caught by | what is seen |
+| --- | --- | --- |
+| The run does not close by itself while a station has not drained | ending 1, `close` | It gives up on a station without an order |
+| A station has drained only when its updates have had their verdicts | seed 3, `close` | An update is left without a verdict, and without a word |
+| And only once it has stopped training | ending 4, `close` | The same |
+| Having drained before the run was extended does not count | directed test, `close` | The same |
+| The closing seal names the stations that had not drained | ending 7, `close` | The same |
+| A partly trusted station gives only its own row | ending 6, `close` | The same |
+| Its updates do not put off the close | ending 8, `progress` | The run never closes |
+| Its sample is held near the trusted ones' | seed 108, `settings` | The clip is a millionth of what it should be |
+| The leader waits for a trusted station's norm | seed 108, `settings` | The same |
+| A partly trusted station's link does not lengthen the rounds | directed test | A setting moves by over a tenth |
+| Its updates count only so far towards participation | directed test | The same |
+
 ## Rules that cost time here, and not truth
 
 Breaking a tally gives no wrong model, because every station checks the sum's digest before it steps.

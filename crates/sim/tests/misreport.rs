@@ -79,7 +79,7 @@ fn empty_updates_do_not_pass_for_a_backlog() {
 }
 
 #[test]
-#[ignore = "takes some minutes; it gives the tables in journal/counting-by-identity.md"]
+#[ignore = "takes about ten minutes; it gives the tables in journal/counting-by-identity.md"]
 fn measure_every_mix_of_lies_at_every_size() {
     let (all, mut held): (Vec<_>, _) = ((0..27).collect(), true);
     for stations in [2, 3, 4, 8, 24, 64, 640] {

@@ -3,11 +3,11 @@
 //! An ordinary seed closes in the calm, with everyone present.
 
 use rand::{Rng, SeedableRng};
-use relaywood_proto::{Change, Micros, SECOND, StationId, Trust};
+use relaywood_proto::{Change, Micros, Node, SECOND, StationId, Trust};
 
 use crate::check::{Checked, progress};
 use crate::scenario::pick;
-use crate::{Attack, Dice, Fault, Harm, Loss, Operator, Scenario, Target, World};
+use crate::{Attack, Dice, Fault, Harm, Loss, Operator, Phase, Scenario, Target, World};
 
 impl Scenario {
     /// A seed's ordinary stations and faults, with an early end, and one more station away across it.
@@ -60,12 +60,18 @@ impl World {
 
     /// Once the faults have ended, the run must close by itself. Only a liar calls for the operator.
     pub(crate) fn await_close(&mut self) -> Checked {
+        self.record.phase = Phase::Recovery;
         self.await_calm(progress::is_over)?;
         self.await_calm(|world| progress::has_drained(world, Micros::MAX))?;
-        if self.scenario.liar.is_some() {
-            let next = self.record.round() + 8;
-            self.await_calm(|world| progress::has_sealed(world, next))?;
-            self.end_training(0)?;
+        self.record.phase = Phase::Closing;
+        // An order is lost if the leader changes, so like a real operator this one tries again.
+        for _ in 0..10 {
+            let is_ordered =
+                |(_, node): (_, &Node)| node.chain().books().mandate.finish_at_s.is_some();
+            if self.scenario.liar.is_some() && !self.honest_nodes().any(is_ordered) {
+                self.end_training(0)?;
+                self.run_until(self.now() + 2 * SECOND)?;
+            }
         }
         self.await_calm(progress::has_closed)?;
         let last = self.record.round();

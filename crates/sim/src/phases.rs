@@ -20,7 +20,6 @@ impl World {
         self.run_until(self.scenario.calm_at)?;
         self.ambushes.clear();
         if self.scenario.operator.as_ref().is_some_and(|operator| operator.ends_in_storm) {
-            self.record.phase = Phase::Closing;
             return self.await_close().map(|()| self.record.tally());
         }
         self.record.phase = Phase::Recovery;

@@ -40,3 +40,24 @@ A fourth flip within an hour halts the station for good.
 - The 32 bytes of a proposal's hash shifted a race in the hand-over test. A resigning leader's last entry can reach
   some members and miss its successor, who then loses the election, and the others waited out a timeout. Over 40 seeds, 23
   hand-overs took 1.2 s. A member that refuses the successor now stands at once, and the slowest takes 0.91 s.
+
+## What it costs
+
+These are the best of 60 timings on one core of a busy machine, and not the latency of a running cluster.
+
+| who | what, in each round | time |
+| --- | --- | --- |
+| every station | copying and hashing the books of 640 stations | 0.08 ms |
+| the leader, for a fragment of a million weights | one more step (3.3 ms), two more hashes of the state (1.0 ms each) and decoding the sum (1.9 ms) | about 7 ms |
+
+## On real processes
+
+`relaywood lab run scenarios/bit-flips.toml --with-vectors` flips eight bits among 24 stations, two of them in the leader.
+In one run all eight were reported by their own stations, no message was rejected, and all ten checks held. The longest
+repair took 447 ms, and all 24 exported models equalled a rebuild from the accepted updates, bit for bit.
+
+## What is left
+
+An image may be half a norm bound away for each sweep that it skips, and a member of the council can claim to skip any
+number. A ceiling on the round, from the station's own clock, was considered and not built. A hostile leader can sign
+lawful seals as fast as it likes, so it would gain little, and a parent could use it to keep a restarted child behind.

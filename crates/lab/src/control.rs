@@ -59,6 +59,8 @@ pub enum Request {
     Train(bool),
     /// Start, change or end an attack.
     Attack(Option<Attack>),
+    /// Flip a bit in your weights.
+    FlipBit,
     /// Answer with your readiness. The number comes back too, so that a late answer can be ignored.
     Readiness(u64),
     /// Answer with your sealed model, and this number.

@@ -130,7 +130,7 @@ impl Injector {
     /// so now. Gives the faults that never found a target.
     pub fn end_with_training(&mut self, cluster: &mut Cluster) -> Result<Vec<Fault>> {
         self.end_where(cluster, |fault, ends_s| match fault.kind {
-            Kind::Partition | Kind::Pause | Kind::Hostile => true,
+            Kind::Partition | Kind::Pause | Kind::Hostile | Kind::BitFlip => true,
             Kind::Kill | Kind::Wipe | Kind::Rollback | Kind::LateJoin => ends_s.is_finite(),
             Kind::SlowLink => false,
         })?;
@@ -169,6 +169,9 @@ impl Injector {
         let ends_s = elapsed_s + pending.planned.fault.for_s.unwrap_or(f64::INFINITY);
         let index = self.open(pending.planned.clone(), targets.clone(), cut_off, ends_s);
         self.reconcile(&targets, cluster)?;
+        if pending.planned.fault.kind == Kind::BitFlip {
+            targets.iter().for_each(|station| cluster.request(*station, &Request::FlipBit));
+        }
         if matches!(pending.planned.fault.kind, Kind::Wipe | Kind::Rollback) {
             self.episodes[index].erased_us = pending.replace_disks(&targets, cluster)?;
         }

@@ -44,6 +44,8 @@ pub enum Kind {
     LateJoin,
     /// The station attacks.
     Hostile,
+    /// A bit flips in one of the station's weights. It has `for_s` to repair itself.
+    BitFlip,
 }
 
 /// What a hostile station does.

@@ -12,7 +12,7 @@ use std::sync::mpsc::{SyncSender, sync_channel};
 use std::thread;
 
 use anyhow::{Context, Result, ensure};
-use relaywood_proto::{Event, StationId};
+use relaywood_proto::{Event, Flip, FragmentId, StationId};
 use relaywood_station::monitor::Monitoring;
 use relaywood_station::{Config, Identity, Station};
 use rustix::process::{Signal, set_parent_process_death_signal, setsid};
@@ -53,6 +53,8 @@ pub fn run_station(me: usize) -> Result<()> {
                 thread::Thread::unpark(trainer.thread());
             }
             Request::Attack(kind) => attack.set(kind),
+            // This is the top bit of the first weight's exponent.
+            Request::FlipBit => _ = station.flip_bit(Flip::Fragment(FragmentId(0)), 30),
             Request::Readiness(number) => {
                 send(&lab, &Reply::Readiness(number, readiness(&station)?))?
             }

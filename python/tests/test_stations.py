@@ -192,3 +192,16 @@ if __name__ == "__main__":
         for receipt in optimizer.receipts():
             print(json.dumps(vars(receipt)), flush=True)
     optimizer.finish()
+
+
+def test_a_station_that_has_halted_gives_the_trainer_the_remedy(start, tmp_path):
+    [(model, optimizer)] = start(build)
+    step_until([(model, optimizer)], lambda: optimizer.status().accepted)
+    optimizer.close()
+    # These records pass their checksums, and make no sense as a log.
+    state = tmp_path / "station-0/state"
+    books = (state / "books").read_bytes()
+    (state / "council").write_bytes(books)
+    with pytest.raises(relaywood.Error, match=r"halted.*`council`.*the build that wrote it"):
+        relaywood.Optimizer(*build(), tmp_path / "station-0")
+    assert (state / "council").read_bytes() == books

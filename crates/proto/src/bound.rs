@@ -31,8 +31,6 @@ pub(crate) fn bounded(
     let (reach, limit) = (reach(&step, sum, unit), f64::from(LEEWAY * norm_bound));
     if reach > limit {
         step = step.slowed((limit / reach) as f32);
-    } else if reach.is_nan() {
-        step = step.slowed(0.0);
     }
     for _ in 0..8 {
         if params.stride(&step, &sum.0, unit) <= LEEWAY * STEP_SHARE * norm_bound {

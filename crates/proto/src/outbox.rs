@@ -145,7 +145,7 @@ impl Outbox {
 
     pub fn flip_bit(&mut self, bit: usize) -> Option<()> {
         let is_logged = |(_, state): &&mut (Update, State)| !matches!(state, State::Unsynced(_));
-        let (update, _) = self.waiting.iter_mut().find(is_logged)?;
+        let (update, _) = self.waiting.iter_mut().rfind(is_logged)?;
         flipped(&update.values.0, bit).map(|values| update.values.0 = values)
     }
 

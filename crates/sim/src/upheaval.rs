@@ -35,6 +35,9 @@ impl Scenario {
                 at += log_uniform(dice, 1e3, 1e6) as Micros;
             }
         }
+        if dice.random_ratio(1, 4) {
+            scenario.draw_flips(dice);
+        }
         scenario
     }
 }

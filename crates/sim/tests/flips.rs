@@ -60,8 +60,13 @@ fn a_flip_anywhere_at_the_leader_is_reported_and_repaired_on_a_council_of_any_si
 
 #[test]
 fn a_flip_at_any_other_station_is_reported_and_repaired() {
+    let places = [
+        (STATE, Corruption::Fragment),
+        (Flip::Ledger, Corruption::Books),
+        (Flip::Steps(1), Corruption::Arithmetic),
+    ];
     for id in (0..12).map(StationId) {
-        for (place, part) in [(STATE, Corruption::Fragment), (Flip::Ledger, Corruption::Books)] {
+        for (place, part) in places {
             let fault = flip(FLIP_AT, Target::Stations(vec![id]), place, EXPONENT);
             assert_eq!(reports(scenario(12, vec![fault])), [part], "{place:?} at {id}");
         }
@@ -78,6 +83,20 @@ fn a_flip_in_a_sum_in_flight_is_never_sealed() {
         scenario.settings.relaying = Relaying::Once;
         assert!(reports(scenario).contains(&Corruption::Sum), "{target:?}");
     }
+}
+
+#[test]
+fn a_flip_in_an_update_that_waits_is_repaired_from_the_log() {
+    let harm = Harm::Partition { inward: true, outward: true };
+    let target = Target::Stations(vec![StationId(7)]);
+    let mut found = 0;
+    // Some bits of the coded form are spare, and many others keep it from decoding at all.
+    for bit in (0..400).step_by(13) {
+        let cut = Fault { at: FLIP_AT, span: 4 * SECOND, target: target.clone(), harm };
+        let flip = flip(FLIP_AT + 2 * SECOND, target.clone(), Flip::Update, bit);
+        found += usize::from(reports(scenario(8, vec![cut, flip])) == [Corruption::Update]);
+    }
+    assert!(found > 20, "{found}");
 }
 
 #[test]

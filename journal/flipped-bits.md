@@ -41,6 +41,9 @@ A fourth flip within an hour halts the station for good.
   some members and miss its successor, who then loses the election, and the others waited out a timeout. Over 40 seeds, 23
   hand-overs took 1.2 s. A member that refuses the successor now stands at once, and the slowest takes 0.91 s.
 
+After these, 6,000 fresh seeds (`run 6000 --from 8000000`) flipped 3,039 bits, with 2,337 reports, no wrong answer and no
+stall. A flip goes unreported when it is rounded away, is never read again, or shares a restart with another.
+
 ## What it costs
 
 These are the best of 60 timings on one core of a busy machine, and not the latency of a running cluster.

@@ -249,7 +249,7 @@ pub struct Tally {
     pub disks_lost: u64,
     /// Bits flipped.
     pub flips: u64,
-    /// Times that a station found one. The rest were rounded away, or never read again.
+    /// Times that a station found one. The rest were rounded away, never read, or ended by a restart.
     pub flips_reported: u64,
     /// Leaders elected.
     pub elections: u64,

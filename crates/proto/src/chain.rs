@@ -87,7 +87,11 @@ impl Chain {
             terms: Vec::new(),
             marks: genesis.initial.iter().map(mark).collect(),
             ledger: Ledger::default(),
-            mandate: Mandate { operator: genesis.settings.operator, ..Mandate::default() },
+            mandate: Mandate {
+                run: genesis.digest(),
+                operator: genesis.settings.operator,
+                ..Mandate::default()
+            },
         };
         Chain {
             layout: genesis.settings.layout.clone(),

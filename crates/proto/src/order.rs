@@ -38,6 +38,7 @@ pub struct Warrant {
     pub epoch: u32,
     /// Orders count from 1, so none can be replayed.
     pub number: u32,
+    run: Digest,
     change: Digest,
     roster: Digest,
     signature: Signature,
@@ -55,6 +56,8 @@ pub struct Order {
 /// The part of the books that follows from the operator's orders.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Mandate {
+    /// The digest of the genesis. Warrants and vouchers name it, so they are of no use in another run.
+    pub run: Digest,
     /// The operator's key. A run without one takes no orders, and never closes.
     pub operator: Option<PublicKey>,
     /// The latest order's warrant.
@@ -102,7 +105,7 @@ pub enum OrderError {
 
 impl Warrant {
     fn digest(&self) -> Digest {
-        Digest::of(&("warrant", self.epoch, self.number, self.change, self.roster))
+        Digest::of(&("warrant", self.run, self.epoch, self.number, self.change, self.roster))
     }
 }
 
@@ -195,6 +198,7 @@ impl Books {
         Ok(Warrant {
             epoch: self.mandate.epoch() + u32::from(matches!(change, Change::Refound(_))),
             number: self.mandate.orders() + 1,
+            run: self.mandate.run,
             change: Digest::of(change),
             roster: Digest::of(&roster),
             signature: Signature::default(),
@@ -237,7 +241,8 @@ impl Excerpt {
     pub fn refound(&self, founder: StationId, operator: &dyn Keys) -> Result<Excerpt, OrderError> {
         let mut books = self.books.clone();
         books.obey(&Order::sign(Change::Refound(founder), &books, operator)?);
-        let voucher = Voucher::sign(&books.roster.0[founder.index()].key, None, operator);
+        let voucher =
+            Voucher::sign(books.mandate.run, &books.roster.0[founder.index()].key, None, operator);
         books.vouchers.entry(founder).or_insert(voucher);
         let mut seal = Seal { books: Digest::of(&books), ..Seal::clone(&self.seal) };
         seal.signature = operator.sign(&seal.digest());
@@ -250,13 +255,14 @@ impl Excerpt {
         let roster = self.books.ordered_roster();
         let roster_holds = match theirs.warrant {
             Some(warrant) => {
-                warrant.roster == Digest::of(&roster)
+                (warrant.run, warrant.roster) == (ours.run, Digest::of(&roster))
                     && ours.is_signed(&warrant.digest(), &warrant.signature, keys)
             }
             None => self.books.roster == known.roster && theirs.leaving.is_empty(),
         };
         let is_recent = (theirs.epoch(), theirs.orders()) >= (ours.epoch(), ours.orders());
-        if !roster_holds || !is_recent || theirs.operator != ours.operator {
+        if !roster_holds || !is_recent || (theirs.run, theirs.operator) != (ours.run, ours.operator)
+        {
             return Err(Rejection::Mismatch("the operator's latest roster"));
         }
         let (digest, Seal { signer, signature, .. }) = (self.seal.digest(), &*self.seal);

@@ -20,14 +20,20 @@ pub struct Voucher {
 /// Every station that has had a seat. The founders' vouchers are blank, since all books name them.
 pub type Vouchers = BTreeMap<StationId, Voucher>;
 
-fn digest(seated: &PublicKey) -> Digest {
-    Digest::of(&("seated", seated))
+/// It names the run, since a station may have the same key in several.
+fn digest(run: Digest, seated: &PublicKey) -> Digest {
+    Digest::of(&("seated", run, seated))
 }
 
 impl Voucher {
     /// A voucher for the holder of `seated`. The `keys` are those of `by`, or else the operator's.
-    pub(crate) fn sign(seated: &PublicKey, by: Option<StationId>, keys: &dyn Keys) -> Voucher {
-        Voucher { by, signature: keys.sign(&digest(seated)) }
+    pub(crate) fn sign(
+        run: Digest,
+        seated: &PublicKey,
+        by: Option<StationId>,
+        keys: &dyn Keys,
+    ) -> Voucher {
+        Voucher { by, signature: keys.sign(&digest(run, seated)) }
     }
 }
 
@@ -39,7 +45,8 @@ pub(crate) fn for_newcomers(
     keys: &dyn Keys,
 ) -> Vec<Amendment> {
     let vouch = |id: &StationId| {
-        let voucher = Voucher::sign(&books.roster.get(*id)?.key, Some(leader), keys);
+        let voucher =
+            Voucher::sign(books.mandate.run, &books.roster.get(*id)?.key, Some(leader), keys);
         Some(Amendment::Vouch(*id, voucher))
     };
     seats.iter().filter(|id| !books.vouchers.contains_key(id)).filter_map(vouch).collect()
@@ -62,7 +69,9 @@ pub(crate) fn has_sat(
         let Some(Voucher { by, signature }) = vouchers.get(&station) else { return false };
         let signer = by.map_or(known.mandate.operator, key);
         let both = signer.zip(key(station));
-        if !both.is_some_and(|(signer, seated)| keys.verify(&signer, &digest(&seated), signature)) {
+        if !both.is_some_and(|(signer, seated)| {
+            keys.verify(&signer, &digest(known.mandate.run, &seated), signature)
+        }) {
             return false;
         }
         let Some(by) = by else { return true };

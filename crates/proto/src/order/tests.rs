@@ -23,10 +23,15 @@ fn station(i: u8) -> Station {
 
 /// Four stations, the first three of them on the council.
 fn founded() -> Books {
+    founded_as("")
+}
+
+/// Runs of different names have the same stations, keys and operator.
+fn founded_as(name: &str) -> Books {
     let (roster, weights) = (Roster((0..4).map(station).collect()), [1.0; 8]);
     let mut settings = Settings::new(&weights, &[[8, 1]], &roster, 0.1, 60.0);
     settings.operator = Some(PublicKey([OPERATOR.0; 32]));
-    let genesis = Genesis::new(String::new(), settings, roster, &weights, |id| id.0 < 3);
+    let genesis = Genesis::new(name.to_owned(), settings, roster, &weights, |id| id.0 < 3);
     Chain::found(&genesis).books().clone()
 }
 
@@ -42,7 +47,12 @@ fn remove(i: u8) -> Change {
 }
 
 fn vouch(books: &mut Books, seated: u8, by: u8) {
-    let voucher = Voucher::sign(&station(seated).key, Some(StationId(by.into())), &Key(by));
+    let voucher = Voucher::sign(
+        books.mandate.run,
+        &station(seated).key,
+        Some(StationId(by.into())),
+        &Key(by),
+    );
     books.vouchers.insert(StationId(seated.into()), voucher);
 }
 
@@ -123,7 +133,7 @@ fn books_are_believed_only_from_a_signer_whose_vouchers_lead_back_to_a_member() 
     vouch(&mut books, 4, 3);
     vouch(&mut books, 3, 4);
     assert!(!is_believed(&books), "two strangers vouch for each other");
-    let forged = Voucher::sign(&station(3).key, Some(StationId(1)), &Key(4));
+    let forged = Voucher::sign(books.mandate.run, &station(3).key, Some(StationId(1)), &Key(4));
     books.vouchers.insert(StationId(3), forged);
     assert!(!is_believed(&books));
     vouch(&mut books, 3, 1);
@@ -141,4 +151,19 @@ fn only_the_operator_can_start_an_epoch() {
     assert_eq!(refounded.check(&founded(), &Key(0)), Ok(()));
     assert_eq!(excerpt(refounded.books, 3).check(&founded(), &Key(0)), Ok(()));
     assert!(survivor.refound(StationId(3), &Key(3)).unwrap().check(&founded(), &Key(0)).is_err());
+}
+
+#[test]
+fn a_warrant_or_a_voucher_from_another_run_is_not_believed() {
+    let order = Order::sign(remove(3), &founded_as("other"), &OPERATOR).unwrap();
+    assert!(order.check(&founded(), &OPERATOR).is_err());
+    let mut books = founded();
+    books.obey(&order);
+    assert!(excerpt(books, 0).check(&founded(), &Key(0)).is_err());
+
+    let (mut other, mut books) = (founded_as("other"), founded());
+    vouch(&mut other, 3, 1);
+    books.vouchers = other.vouchers;
+    assert!(excerpt(books, 3).check(&founded(), &Key(0)).is_err());
+    assert!(excerpt(founded_as("other"), 0).check(&founded(), &Key(0)).is_err());
 }

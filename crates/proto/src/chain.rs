@@ -159,6 +159,16 @@ impl Chain {
         self.head.as_ref().map_or(Round(0), |seal| seal.round)
     }
 
+    /// The newest round that is known to be stable.
+    pub fn stable(&self) -> Round {
+        self.head.as_ref().map_or(Round(0), |seal| seal.stable)
+    }
+
+    /// The term in which the newest seal was made.
+    pub fn term(&self) -> u64 {
+        self.head.as_ref().map_or(0, |seal| seal.term)
+    }
+
     /// Training time as of the newest seal.
     pub fn elapsed_ms(&self) -> u64 {
         self.head.as_ref().map_or(0, |seal| seal.elapsed_ms)

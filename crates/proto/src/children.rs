@@ -27,7 +27,7 @@ const MOST_SPARE: Micros = 300 * MS;
 /// is not moved much further than that for a partly trusted station.
 const MOST_EXTRA: Micros = 2 * SECOND;
 /// A link with this many bulk messages waiting gets no more until some have left.
-const MAX_BACKLOG: u32 = 8;
+pub(crate) const MAX_BACKLOG: u32 = 8;
 
 /// After sums have queued for a link, it gets only sealed ones for this long.
 const SPARED: Micros = 5 * SECOND;

@@ -36,11 +36,12 @@ pub enum Halt {
          folder and restart, and the station will treat it as lost"
     )]
     Undecodable(File),
-    /// The council has signed a history that does not continue ours.
+    /// The run has gone on without a seal that was stable.
     #[error(
-        "the run has forked: station {peer} has signed seals that do not continue this station's round \
-         {round}. Nothing has been erased. Stop every station, and use `relaywood recover` to continue \
-         from the longer history"
+        "the run has forked: station {peer} shows a history that does not continue this station's \
+         round {round}, and lacks updates that this station no longer holds. More disks were lost than \
+         the run can bear. Nothing has been erased. Keep a copy of the state folder and the record. To \
+         go on without those updates, remove the files `books`, `seals-*` and `fragment-*`, and restart"
     )]
     Fork {
         /// Our newest round.

@@ -49,6 +49,13 @@ pub enum File {
     Books,
     /// A recent state of a fragment. Any neighbour can replace it.
     Fragment(FragmentId),
+    /// One of the two files that hold the seals since those, with their sums.
+    Seals(u8),
+}
+
+impl File {
+    /// The two files of seals.
+    pub const SEALS: [File; 2] = [File::Seals(0), File::Seals(1)];
 }
 
 /// The file's name in the state folder.
@@ -58,6 +65,7 @@ impl fmt::Display for File {
             File::Outbox => write!(f, "outbox"),
             File::Council => write!(f, "council"),
             File::Books => write!(f, "books"),
+            File::Seals(half) => write!(f, "seals-{half}"),
             File::Fragment(fragment) => write!(f, "fragment-{:04}", fragment.0),
         }
     }
@@ -128,7 +136,7 @@ pub enum Event {
         /// The checksum of what they add to the round.
         checksum: u32,
     },
-    /// An update of this station has had its verdict.
+    /// An update of this station has had its verdict. If that seal is abandoned, it gets another.
     Settled {
         /// The update.
         id: UpdateId,

@@ -49,6 +49,20 @@ impl Ledger {
         self.account(id.origin).is_some_and(|account| account.spans.iter().rev().any(covers))
     }
 
+    /// Whether every update in `other` is in this ledger too.
+    pub fn includes(&self, other: &Ledger) -> bool {
+        other.accounts.iter().enumerate().all(|(origin, theirs)| {
+            let ours = self.accounts.get(origin).map_or(&[][..], |account| &account.spans);
+            theirs.spans.iter().all(|inner| {
+                ours.iter().any(|outer| {
+                    outer.incarnation == inner.incarnation
+                        && outer.first <= inner.first
+                        && inner.last <= outer.last
+                })
+            })
+        })
+    }
+
     /// The end of the origin's latest span, against which manifests are packed.
     pub fn latest(&self, origin: StationId) -> Option<UpdateId> {
         let span = self.account(origin)?.spans.last()?;

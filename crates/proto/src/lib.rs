@@ -52,6 +52,7 @@ mod replica;
 mod roster;
 mod schedule;
 mod seal;
+mod seal_log;
 mod sealer;
 mod steward;
 mod strain;

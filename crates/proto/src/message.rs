@@ -9,7 +9,7 @@ use strum::EnumDiscriminants;
 use crate::council::CouncilMessage;
 use crate::{
     Books, CensusMessage, Entry, Excerpt, FragmentId, Layout, Micros, Packed, Rejection, Round,
-    Row, Schedule, Seal, StationId,
+    Row, Schedule, Seal, StationId, Terms,
 };
 
 /// The most relays or leaves that one report names.
@@ -104,6 +104,8 @@ pub enum Message {
     Correction(Box<Excerpt>),
     /// Between a child and its parent: how stations are doing.
     Census(CensusMessage),
+    /// From a child whose parent's seals do not follow its own. The answer is a `Correction`.
+    WantBooks,
 }
 
 /// A round, a manifest and one summed vector.
@@ -115,6 +117,9 @@ pub struct Parcel {
     pub sent_at: Micros,
     /// The round that it is offered to.
     pub round: Round,
+    /// That round's terms, as the sender has them. They differ from the receiver's only if one of the two
+    /// has seals that the run has abandoned, and the sum is then in other units.
+    pub terms: Option<Terms>,
     /// The updates in the sum, sorted.
     pub manifest: Arc<[Entry]>,
     /// The sum of the checksums that the origins gave.
@@ -245,7 +250,9 @@ impl Message {
     pub fn lane(&self) -> Lane {
         match self {
             Message::Ping(_) | Message::Pulse(_) | Message::Attach { .. } => Lane::Control,
-            Message::Want { .. } | Message::Epoch(_) | Message::Census(_) => Lane::Control,
+            Message::Want { .. } | Message::WantBooks | Message::Epoch(_) | Message::Census(_) => {
+                Lane::Control
+            }
             Message::Council(message) if !message.is_bulk() => Lane::Control,
             _ => Lane::Bulk,
         }

@@ -244,7 +244,7 @@ impl Excerpt {
         let voucher =
             Voucher::sign(books.mandate.run, &books.roster.0[founder.index()].key, None, operator);
         books.vouchers.entry(founder).or_insert(voucher);
-        let mut seal = Seal { books: Digest::of(&books), ..Seal::clone(&self.seal) };
+        let mut seal = Seal { books: Digest::of(&books), term: 0, ..Seal::clone(&self.seal) };
         seal.signature = operator.sign(&seal.digest());
         Ok(Excerpt { seal: Arc::new(seal), books })
     }

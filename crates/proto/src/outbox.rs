@@ -1,7 +1,8 @@
 //! This station's own updates, from their cut until their verdict.
 //!
 //! An update is accepted once it is in the log. It is offered to one round at a time, and again only
-//! when that round has been sealed without it. It leaves only when the ledger names it.
+//! when that round has been sealed without it. Once the ledger names it, it is kept until that seal is
+//! stable, and is offered again if the seal is abandoned.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -42,6 +43,8 @@ enum Record {
     Unused,
     Started,
     Update(Update),
+    /// The last update that was let go before the log was rewritten.
+    Released(UpdateId),
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -60,6 +63,11 @@ pub(crate) struct Outbox {
     /// A fragment whose oldest update costs more than the budget had, and that update's norm. The
     /// fragments share one budget, so the others must leave that much, or it might never be saved.
     saving_for: Option<(FragmentId, f64)>,
+    /// Updates that have had their verdicts, each with a round by which they had, oldest first.
+    kept: VecDeque<(Update, Round)>,
+    /// The last update that has been let go.
+    released: Option<UpdateId>,
+    /// The size of the updates that wait or are kept.
     waiting_bytes: usize,
     settled_bytes: usize,
 }
@@ -100,6 +108,8 @@ impl Outbox {
             waiting: VecDeque::new(),
             fresh: VecDeque::new(),
             saving_for: None,
+            kept: VecDeque::new(),
+            released: None,
             waiting_bytes: 0,
             settled_bytes: 0,
         };
@@ -110,6 +120,7 @@ impl Outbox {
                     outbox.waiting_bytes += size(&update);
                     outbox.waiting.push_back((update, State::Ready));
                 }
+                Ok(Record::Released(id)) => outbox.released = Some(id),
                 Ok(_) => {}
                 Err(_) => effects.halt(Halt::Undecodable(File::Outbox)),
             }
@@ -127,6 +138,10 @@ impl Outbox {
 
     pub fn len(&self) -> usize {
         self.waiting.len()
+    }
+
+    pub fn released(&self) -> Option<UpdateId> {
+        self.released
     }
 
     pub fn has_room(&self, layout: &Layout) -> bool {
@@ -197,7 +212,8 @@ impl Outbox {
         self.saving_for.take_if(|(saver, _)| *saver == fragment);
         let budget_steps = budget_steps - self.saving_for.map_or(0.0, |(_, norm)| norm / grid);
         let is_ready = |(update, state): &&mut (Update, State)| {
-            *state == State::Ready && update.fragment == fragment
+            // After an abandoned seal, the work may have seen rounds that are yet to be made again.
+            *state == State::Ready && update.fragment == fragment && update.base < round
         };
         let mut ready = self.waiting.iter_mut().filter(is_ready).peekable();
         ready.peek()?;
@@ -255,8 +271,25 @@ impl Outbox {
         Some(sum)
     }
 
-    /// Lets go of what the ledger names, and readies what has missed its round. `manifest` is that of
-    /// the chain's newest seal, or empty if the chain came here by a jump.
+    /// Settles with a chain that came here by a jump. It may not have the seals that were followed so
+    /// far, and if it is known not to, no offer that has been made counts any more.
+    pub fn settle_after_jump(&mut self, chain: &Chain, abandoned: bool, effects: &mut Effects) {
+        for (_, state) in self.waiting.iter_mut().filter(|_| abandoned) {
+            if let State::Offered(..) = state {
+                *state = State::Ready;
+            }
+        }
+        for (update, _) in std::mem::take(&mut self.kept).into_iter().rev() {
+            match chain.books().ledger.contains(update.id) {
+                true => self.kept.push_front((update, chain.round())),
+                false => self.waiting.push_front((update, State::Ready)),
+            }
+        }
+        self.settle(chain, &[], effects);
+    }
+
+    /// Sets aside what the ledger names, and readies what has missed its round. `manifest` is that of
+    /// the chain's newest seal.
     pub fn settle(&mut self, chain: &Chain, manifest: &[Entry], effects: &mut Effects) -> Outcome {
         let mut outcome = Outcome::default();
         self.waiting.retain_mut(|(update, state)| {
@@ -276,20 +309,32 @@ impl Outbox {
             let listed = listed.map(|place| (chain.round(), manifest[place].verdict));
             effects.event(Event::Settled { id, outcome: listed.or(offer) });
             outcome.sealed = true;
-            self.waiting_bytes -= size(update);
-            self.settled_bytes += size(update).max(LEAST_SETTLED_BYTES);
+            self.kept.push_back((update.clone(), chain.round()));
             false
         });
+        self.release(chain, effects);
+        outcome
+    }
+
+    /// Lets go of the updates whose seals are stable.
+    fn release(&mut self, chain: &Chain, effects: &mut Effects) {
+        let stable = self.kept.iter().take_while(|(_, round)| *round <= chain.stable()).count();
+        for (update, _) in self.kept.drain(..stable) {
+            self.released = Some(update.id);
+            self.waiting_bytes -= size(&update);
+            self.settled_bytes += size(&update).max(LEAST_SETTLED_BYTES);
+        }
         let slack_bytes = SLACK_BYTES.max(SLACK_PER_VALUE * chain.layout().len(FragmentId(0)));
         if self.settled_bytes > slack_bytes.max(self.waiting_bytes) {
             self.settled_bytes = 0;
-            for (update, _) in &self.waiting {
+            let kept = self.kept.iter().map(|(update, _)| update);
+            let held = kept.chain(self.waiting.iter().map(|(update, _)| update));
+            for update in held.clone() {
                 effects.require(verified(update, None, chain.layout().len(update.fragment)));
             }
-            let record =
-                |(update, _): &(Update, State)| encode(&Record::Update(update.clone())).into();
-            effects.replace(File::Outbox, self.waiting.iter().map(record).collect());
+            let records =
+                held.cloned().map(Record::Update).chain(self.released.map(Record::Released));
+            effects.replace(File::Outbox, records.map(|record| encode(&record).into()).collect());
         }
-        outcome
     }
 }

@@ -226,9 +226,9 @@ impl Replica {
     }
 
     /// Drops what came of seals that `chain` may not lead to.
-    pub fn forget_beyond(&mut self, chain: &Chain) {
+    pub fn keep_current(&mut self, chain: &Chain) {
         for (fragment, mark) in self.fragments.iter_mut().zip(&chain.books().marks) {
-            fragment.take_if(|fragment| fragment.round > mark.round);
+            fragment.take_if(|one| (one.round, one.digest) != (mark.round, mark.state));
         }
         self.recent.clear();
         self.recent_bytes = 0;

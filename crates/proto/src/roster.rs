@@ -67,6 +67,11 @@ impl Roster {
         self.is_trusted(id) && self.0[id.index()].address.is_some()
     }
 
+    /// The stations that may have children.
+    pub fn relays(&self) -> impl Iterator<Item = StationId> {
+        self.iter().map(|(id, _)| id).filter(|id| self.may_relay(*id))
+    }
+
     /// The speed of the station's link.
     pub fn link_mbit(&self, id: StationId) -> f32 {
         self.0[id.index()].link_mbit

@@ -67,6 +67,10 @@ pub struct Seal {
     pub books: Digest,
     /// The last round to which anyone who has seen this seal may offer. It never goes back.
     pub horizon: Round,
+    /// The newest round that most of the stations that may relay have on disk. It never goes back.
+    pub stable: Round,
+    /// The signer's term in Raft. Of two histories, that with the later term is the newer.
+    pub term: u64,
     /// Training time so far, by the clocks of successive leaders.
     pub elapsed_ms: u64,
     /// The length of a round at present.

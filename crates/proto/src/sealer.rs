@@ -57,6 +57,8 @@ pub(crate) struct Desk<'a> {
     pub report: &'a Report,
     pub summary: &'a Summary,
     pub bottleneck_mbit: f32,
+    pub term: u64,
+    pub stable: Round,
 }
 
 pub(crate) struct Sealer {
@@ -216,6 +218,8 @@ impl Sealer {
             state: Digest::default(),
             books: Digest::default(),
             horizon: (round + window).clamp(self.tip.horizon(), self.tip.horizon() + OPENING),
+            stable: desk.stable.max(self.tip.stable()),
+            term: desk.term,
             elapsed_ms: ((now - self.clock_zero) / MS) as u64,
             period_us: self.schedule.period as u32,
             amendments,

@@ -33,6 +33,8 @@ pub struct Row {
     pub epoch: u32,
     /// Its newest seal.
     pub round: Round,
+    /// The term in which that seal was made.
+    pub term: u64,
     /// The newest round as of which its disk held the books and the whole model.
     pub durable: Round,
     /// Whether training was over as of `round`, and each update that it had accepted had its verdict.

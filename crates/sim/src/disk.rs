@@ -1,10 +1,11 @@
 //! A disk that keeps no more of its promises than a real one.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use rand::Rng;
-use relaywood_proto::{File, Micros, Ticket, Write};
+use relaywood_proto::{File, Micros, Seal, Ticket, Write};
 
 use crate::Dice;
 
@@ -53,6 +54,13 @@ impl Disk {
             self.unsynced.get_mut(&file).filter(|_| !self.full)?.pop_front()?;
         apply(&mut self.durable, write);
         Some(ticket)
+    }
+
+    /// The newest seal in the books or the log of seals. Their records begin with one.
+    pub fn newest_seal(&self) -> Option<Arc<Seal>> {
+        let last = |file| postcard::from_bytes::<Seal>(self.durable.get(&file)?.last()?).ok();
+        let seals = File::SEALS.into_iter().chain([File::Books]).filter_map(last);
+        seals.max_by_key(|seal| seal.round).map(Arc::new)
     }
 
     /// The bytes that `file` holds, and the writes to it that wait.

@@ -36,6 +36,8 @@ pub enum Target {
     Follower,
     /// So many members of the council at random.
     Members(usize),
+    /// Every member of the council.
+    Council,
     /// A station that has children, and is not the leader.
     Relay,
     /// Such a station and all that hangs from it.
@@ -158,6 +160,29 @@ impl Fault {
         faults.retain(|fault| fault.at < span);
         faults.sort_by_key(|fault| fault.at);
         faults
+    }
+
+    /// Some or all of the council come back on old or empty disks. Everyone else may have lost power too,
+    /// or be cut off from just before, and may return later than the council.
+    pub(crate) fn draw_amnesia(dice: &mut Dice, span: Micros) -> Vec<Fault> {
+        let (at, silent) = (dice.random_range(span / 3..span), dice.random());
+        let lasts = |dice: &mut Dice| log_uniform(dice, 0.1e6, 10e6) as Micros;
+        let loss = match dice.random_ratio(1, 4) {
+            true => Loss::Everything,
+            false => Loss::Recent(dice.random_range(0..at / 2 + 1)),
+        };
+        let target =
+            if dice.random() { Target::Council } else { Target::Members(dice.random_range(2..=5)) };
+        let amnesia = Fault { at, span: lasts(dice), target, harm: Harm::Crash { loss, silent } };
+        let (at, target, harm) = match dice.random_range(0..4) {
+            0 => return vec![amnesia],
+            1 => {
+                let harm = Harm::Partition { inward: true, outward: true };
+                ((at - dice.random_range(0..2 * SECOND)).max(0), Target::draw(dice), harm)
+            }
+            _ => (at + 1, Target::All, Harm::Crash { loss: Loss::Unsynced, silent }),
+        };
+        vec![amnesia, Fault { at, span: lasts(dice), target, harm }]
     }
 
     /// A disk that is slow without stopping, for some of the first `span` of a run.

@@ -1,15 +1,17 @@
 //! What can be seen of a run from outside the nodes. Checkers and traces both read this.
 
 use std::fmt;
+use std::sync::Arc;
 
 use relaywood_proto::{
-    Cut, Entry, Event, File, Flip, FragmentId, Link, Message, Micros, Remainder, Round, Verdict,
+    Cut, Entry, Event, File, Flip, FragmentId, Link, Message, Micros, Remainder, Round, Seal,
+    Verdict,
 };
 
 use crate::Harm;
 
 /// The parts of a run, in order.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd)]
 pub enum Phase {
     /// Faults strike.
     Storm,
@@ -36,6 +38,8 @@ pub enum Happening<'a> {
     Flipped(Flip, Option<Round>),
     /// It began to write a checkpoint that does not match its digest.
     SavedCorrupt(File),
+    /// The newest seal in its books or its log of seals, as its disk now has them, if it has a model too.
+    Stored(Option<&'a Arc<Seal>>),
     /// The operator made it the founder of a new council.
     Refounded,
     /// Its node asked for an update, and its trainer had work for one.
@@ -80,7 +84,13 @@ pub enum Happening<'a> {
 impl Happening<'_> {
     /// Whether this is traffic to the network or the disk, of which there is a great deal.
     pub fn is_traffic(&self) -> bool {
-        matches!(self, Happening::Sent { .. } | Happening::Received(..) | Happening::Wrote { .. })
+        matches!(
+            self,
+            Happening::Sent { .. }
+                | Happening::Received(..)
+                | Happening::Wrote { .. }
+                | Happening::Stored(_)
+        )
     }
 }
 
@@ -102,6 +112,7 @@ impl fmt::Display for Happening<'_> {
             Happening::Received(link, message) => {
                 write!(f, "  <- {} ", name(*link)).and_then(|()| write_message(f, message))
             }
+            Happening::Stored(seal) => write!(f, "Stored {:?}", seal.map(|seal| seal.round)),
             other => write!(f, "{other:?}"),
         }
     }

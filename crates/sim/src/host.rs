@@ -96,6 +96,7 @@ impl World {
             spins: 0,
             period: 0,
         }));
+        self.witness_disk(me)?;
         self.witness(me, Happening::Started)?;
         self.give(me, Input::Step);
         self.wake(me)

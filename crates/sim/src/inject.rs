@@ -1,4 +1,4 @@
-//! Carrying out faults, within what the council is meant to survive.
+//! Carrying out faults.
 
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -69,6 +69,7 @@ impl World {
                 let members = statuses.iter().filter(|(_, status)| status.member);
                 members.map(|(id, _)| *id).choose_multiple(dice, *count)
             }
+            Target::Council => self.record.council().to_vec(),
             Target::Relay => relay.into_iter().collect(),
             Target::Branch => {
                 let parent = |id: &StationId| statuses.iter().find(|s| s.0 == *id)?.1.parent;
@@ -144,8 +145,14 @@ impl World {
         self.count_voters();
         self.kill(id, silent);
         self.agenda.add(until, Action::Start(id));
-        if loss == Loss::Unsynced || !self.may_lose_disk(id) {
+        if loss == Loss::Unsynced {
             return Ok(());
+        }
+        if !self.may_lose_disk(id) {
+            if !self.scenario.reckless {
+                return Ok(());
+            }
+            self.record.branches.may_abandon = true;
         }
         let (now, disk) = (self.now(), &mut self.hosts[id.index()].disk);
         let since = if let Loss::Recent(age) = loss {
@@ -154,6 +161,10 @@ impl World {
             disk.wipe();
             0
         };
+        if since == 0 && loss != Loss::Everything {
+            self.record.branches.pristine.insert(id);
+        }
+        self.witness_disk(id)?;
         self.witness(id, Happening::DiskLost(since))
     }
 
@@ -166,10 +177,10 @@ impl World {
         self.has_had_three_voters &= operator.is_none_or(|one| one.changes_of_trust.is_empty());
     }
 
-    /// The council's tolerance. Other faults may restart all of its members at any moment, so only one
+    /// What the council bears by itself. Other faults may restart all of its members at any moment, so only one
     /// of those that have ever sat on it may be without its votes at a time, and only if it has three.
     fn may_lose_disk(&mut self, id: StationId) -> bool {
-        if self.scenario.reckless || !self.record.has_sat(id) {
+        if !self.record.has_sat(id) {
             return true;
         }
         let mut damaged = std::mem::take(&mut self.damaged);

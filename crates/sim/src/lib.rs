@@ -13,6 +13,7 @@
 
 mod agenda;
 mod attack;
+mod branches;
 mod check;
 mod clock;
 mod cost;

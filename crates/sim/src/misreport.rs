@@ -73,6 +73,7 @@ impl World {
             edge: *edge,
             sent_at: *sent_at,
             round,
+            terms: chain.terms(round),
             manifest: manifest.collect(),
             checksum: sum.checksum(),
             sum: sum.pack(),

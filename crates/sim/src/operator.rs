@@ -1,10 +1,12 @@
 //! The operator: changes of trust during the storm, and afterwards a removal, a refounding and the close.
 
 use rand::Rng;
+use rand::seq::IteratorRandom;
 use relaywood_proto::{Change, Micros, Order, SECOND, Station, StationId, Trust};
 
 use crate::check::{Checked, Violation, progress};
 use crate::keys::FakeKeys;
+use crate::network::Barrier;
 use crate::{Dice, Happening, Scenario, Target, World};
 
 /// The operator's key is that of a station that no roster reaches.
@@ -78,28 +80,39 @@ impl World {
         let council = self.record.council().to_vec();
         let majority = council.iter().filter(|id| self.node(**id).is_some());
         let lost: Vec<_> = majority.take(council.len() / 2 + 1).copied().collect();
+        // They may have sealed for a while with nobody else to hear, or with one that stays out of reach.
+        let (now, alone) = (self.now(), self.dice.random_range(-SECOND..2 * SECOND).max(0));
+        let bystander = self.ids().choose(&mut self.dice).filter(|_| self.dice.random());
+        let is_hidden = |id: StationId| lost.contains(&id) || Some(id) == bystander;
+        let (inside, until) = (self.ids().map(is_hidden).collect(), now + alone + 3 * SECOND);
+        self.network.raise(now, Barrier { inside, inward: true, outward: true, until });
+        self.run_until(now + alone)?;
         lost.iter().for_each(|id| self.kill(*id, self.scenario.seed.is_multiple_of(2)));
         self.run_until(self.now() + 2 * SECOND)?;
 
-        // Seals that only the lost had are lost with them. That limit is known, and is not tested.
-        let newest = self.record.round();
-        let fit = self.nodes().find(|(id, node)| {
-            node.chain().round() == newest
-                && node.status().whole
-                && node.chain().roster().may_relay(*id)
+        // The operator is told to wait for more stations if a stable seal is out of reach.
+        let stable = self.record.seals.last().map(|last| last.seal.stable);
+        let fit = self.nodes().filter(|(id, node)| {
+            !is_hidden(*id) && node.status().whole && node.chain().roster().may_relay(*id)
         });
-        let start = fit.filter(|_| 3 * self.nodes().count() >= self.hosts.len() + 3).and_then(
-            |(founder, node)| {
-                Some((founder, node.chain().excerpt()?.refound(founder, &OPERATOR).ok()?))
-            },
-        );
-        let Some((founder, start)) = start else {
+        let best = fit.max_by_key(|(_, node)| (node.chain().term(), node.chain().round()));
+        let start = best
+            .filter(|(_, node)| Some(node.chain().round()) >= stable)
+            .filter(|_| 3 * self.nodes().count() >= self.hosts.len() + 3)
+            .and_then(|(founder, node)| {
+                let start = node.chain().excerpt()?.refound(founder, &OPERATOR).ok()?;
+                Some((founder, node.chain().head_digest(), start))
+            });
+        let Some((founder, last, start)) = start else {
             return lost.iter().try_for_each(|id| self.start(*id));
         };
+        self.record.begin_epoch(last, &start.seal)?;
         self.witness(founder, Happening::Refounded)?;
         lost.iter().try_for_each(|id| self.witness(*id, Happening::DiskLost(0)))?;
         // The operator visits every relay, the founder first. The rest hear of it from those.
-        let relays = self.ids().filter(|id| *id != founder && start.books.roster.may_relay(*id));
+        let relays = self
+            .ids()
+            .filter(|id| *id != founder && !is_hidden(*id) && start.books.roster.may_relay(*id));
         for id in std::iter::once(founder).chain(relays).collect::<Vec<_>>() {
             let now = self.now();
             let Some(process) = self.process(id) else { continue };

@@ -1,8 +1,9 @@
 //! A whole run: the storm, and then a calm in which each step forward has a deadline.
 
 use rand::seq::IndexedRandom;
-use relaywood_proto::{MS, Micros, SECOND, StationId};
+use relaywood_proto::{Amendment, MS, Micros, Node, SECOND, StationId};
 
+use crate::branches::BEYOND_PROMISES;
 use crate::check::{Checked, Violation, progress};
 use crate::{Happening, Phase, Tally, World};
 
@@ -17,6 +18,32 @@ const MOST_STEADY_ROUNDS: u64 = 100;
 impl World {
     /// Runs the scenario to its end.
     pub fn run(&mut self) -> Result<Tally, Violation> {
+        match self.run_phases() {
+            Err(end) if end.promise == BEYOND_PROMISES => {
+                Ok(Tally { beyond_promises: 1, ..self.record.tally() })
+            }
+            Err(end) if end.promise == "progress" && self.must_wait() => {
+                Ok(Tally { waited: 1, ..self.record.tally() })
+            }
+            result => result,
+        }
+    }
+
+    /// Whether only the operator may go on. Either every station that may relay sits on the council, so
+    /// that nobody is left to say what its disks have lost, or an order has been abandoned, and the
+    /// stations that carried it out wait for it to be given again.
+    fn must_wait(&self) -> bool {
+        let is_down = self.nodes().all(|(_, node)| !node.status().leading);
+        let has_witness = |node: &Node| {
+            node.chain().roster().relays().any(|id| !node.chain().books().council.contains(&id))
+        };
+        let is_alone = is_down && self.nodes().any(|(_, node)| !has_witness(node));
+        let mut abandoned = self.record.abandoned().flat_map(|sealed| &sealed.seal.amendments);
+        self.record.branches.may_abandon && is_alone
+            || abandoned.any(|amendment| matches!(amendment, Amendment::Order(_)))
+    }
+
+    fn run_phases(&mut self) -> Result<Tally, Violation> {
         self.run_until(self.scenario.calm_at)?;
         self.ambushes.clear();
         if self.scenario.operator.as_ref().is_some_and(|operator| operator.ends_in_storm) {

@@ -5,11 +5,12 @@ use std::ops::AddAssign;
 use std::sync::Arc;
 
 use relaywood_proto::{
-    Amendment, Entry, Event, File, Flip, FragmentId, Halt, Layout, Micros, Node, Round, Seal,
-    StationId, Update, UpdateId, Verdict,
+    Amendment, Entry, Event, File, Flip, FragmentId, Genesis, Halt, Layout, Micros, Node, Round,
+    Seal, StationId, Update, UpdateId, Verdict,
 };
 
-use crate::check::{Checked, Violation};
+use crate::branches::Branches;
+use crate::check::Checked;
 use crate::{Happening, Phase, Scenario};
 
 /// An update that its origin has reported durable.
@@ -46,14 +47,18 @@ pub struct Record {
     pub now: Micros,
     /// Every update that was accepted.
     pub updates: BTreeMap<UpdateId, Accepted>,
-    /// Every seal, from round 1.
+    /// Every seal, from round 1, apart from any that have been abandoned.
     pub seals: Vec<Sealed>,
     /// Whether the latest happening added a seal.
     sealed_just_now: bool,
     /// The stations that the closing seal gave up on, once there has been one.
     pub undrained: Option<Vec<StationId>>,
     liar: Option<StationId>,
-    council: Vec<StationId>,
+    pub(crate) council: Vec<StationId>,
+    pub(crate) founders: Vec<StationId>,
+    /// The stations that may relay, until the operator changes the roster.
+    pub(crate) relays: Option<Vec<StationId>>,
+    pub(crate) branches: Branches,
     have_sat: BTreeSet<StationId>,
     /// The fragments that bits have flipped in, each with its station and its round at the time.
     flipped: BTreeSet<(StationId, FragmentId, Round)>,
@@ -62,7 +67,7 @@ pub struct Record {
 
 impl Record {
     pub(crate) fn new(scenario: &Scenario) -> Record {
-        let council = scenario.genesis().council;
+        let Genesis { council, roster, .. } = scenario.genesis();
         Record {
             layout: scenario.settings.layout.clone(),
             phase: Phase::Storm,
@@ -73,8 +78,11 @@ impl Record {
             undrained: None,
             liar: scenario.liar.map(|(liar, _)| liar),
             have_sat: council.iter().copied().collect(),
+            founders: council.clone(),
             council,
             flipped: BTreeSet::new(),
+            relays: Some(roster.relays().collect()),
+            branches: Branches::default(),
             tally: Tally { runs: 1, ..Tally::default() },
         }
     }
@@ -144,7 +152,7 @@ impl Record {
                 }
             }
             Happening::Event(Event::Applied { seal, manifest, .. })
-                if seal.round > self.round() =>
+                if self.find(seal).is_none() =>
             {
                 return self.enter_seal(Sealed {
                     seal: seal.clone(),
@@ -168,7 +176,12 @@ impl Record {
             Happening::Event(Event::Halted(Halt::Corrupt(_))) => self.tally.flips_reported += 1,
             Happening::Struck(..) => self.tally.faults += 1,
             Happening::Wrote { file: File::Council, .. } => drop(self.have_sat.insert(station)),
+            Happening::Stored(Some(seal)) => {
+                drop(self.branches.stored.insert(station, Arc::clone(seal)))
+            }
+            Happening::Stored(None) => drop(self.branches.stored.remove(&station)),
             Happening::DiskLost(since) => {
+                self.note_loss();
                 self.tally.disks_lost += 1;
                 let own = self.updates.values_mut().filter(|a| a.update.id.origin == station);
                 own.filter(|accepted| accepted.at >= *since).for_each(|a| a.destroyed = true);
@@ -179,27 +192,17 @@ impl Record {
     }
 
     fn enter_seal(&mut self, sealed: Sealed) -> Checked {
-        let round = sealed.seal.round;
-        if round != self.round() + 1 {
-            let detail = format!("round {round} was applied before anyone applied the one before");
-            return Err(Violation::new("same model", detail));
-        }
-        for entry in sealed.manifest.iter() {
-            if let Some(accepted) = self.updates.get_mut(&entry.id) {
-                accepted.fate.get_or_insert((round, entry.verdict));
-            }
-        }
+        self.end_at(Round(sealed.seal.round.0 - 1), sealed.seal.previous)?;
+        self.follow(&sealed);
         for amendment in &sealed.seal.amendments {
             match amendment {
-                Amendment::Council(seats) => {
-                    self.council.clone_from(seats);
-                    self.have_sat.extend(seats);
-                    self.tally.council_changes += 1;
-                }
-                Amendment::Order(_) => self.tally.orders += 1,
                 Amendment::Close { undrained } => {
                     self.undrained = Some(undrained.clone());
                     self.tally.given_up += undrained.len() as u64;
+                }
+                Amendment::Council(_) => self.tally.council_changes += 1,
+                Amendment::Order(_) => {
+                    (self.tally.orders, self.relays) = (self.tally.orders + 1, None)
                 }
                 Amendment::Bench(_) => self.tally.benchings += 1,
                 _ => {}
@@ -210,9 +213,25 @@ impl Record {
         Ok(())
     }
 
+    /// Notes what a seal does to the updates and the council.
+    pub(crate) fn follow(&mut self, sealed: &Sealed) {
+        for entry in sealed.manifest.iter() {
+            if let Some(accepted) = self.updates.get_mut(&entry.id) {
+                accepted.fate.get_or_insert((sealed.seal.round, entry.verdict));
+            }
+        }
+        for amendment in &sealed.seal.amendments {
+            if let Amendment::Council(seats) = amendment {
+                self.council.clone_from(seats);
+                self.have_sat.extend(seats);
+            }
+        }
+    }
+
     /// The run in numbers.
     pub fn tally(&self) -> Tally {
-        let mut tally = Tally { rounds: self.round().0, ..self.tally };
+        let abandoned = self.abandoned().count() as u64;
+        let mut tally = Tally { rounds: self.round().0, abandoned, ..self.tally };
         for accepted in self.updates.values() {
             tally.accepted += 1;
             match accepted.fate {
@@ -263,6 +282,12 @@ pub struct Tally {
     pub orders: u64,
     /// New councils that the operator founded.
     pub refoundings: u64,
+    /// Seals that were abandoned before they were stable.
+    pub abandoned: u64,
+    /// Runs that ended with the council waiting for an operator, after it had lost too many disks.
+    pub waited: u64,
+    /// Runs that were not judged to their end, because they lost most copies of a stable seal.
+    pub beyond_promises: u64,
 }
 
 impl AddAssign for Tally {
@@ -284,5 +309,8 @@ impl AddAssign for Tally {
         self.catch_ups += other.catch_ups;
         self.orders += other.orders;
         self.refoundings += other.refoundings;
+        self.abandoned += other.abandoned;
+        self.waited += other.waited;
+        self.beyond_promises += other.beyond_promises;
     }
 }

@@ -60,7 +60,7 @@ pub struct Scenario {
     pub operator: Option<Operator>,
     /// The faults.
     pub faults: Vec<Fault>,
-    /// Whether members may lose their disks beyond what the council is sure to survive.
+    /// Whether members may lose their disks beyond what the council bears by itself.
     pub reckless: bool,
     /// When the faults end.
     pub calm_at: Micros,
@@ -151,7 +151,18 @@ impl Scenario {
         if dice.random_ratio(1, 4) {
             scenario.draw_flips(dice);
         }
+        scenario.draw_amnesia();
         scenario
+    }
+
+    /// Half of all runs may lose any disks, and half of those are sure to lose many. The dice are their
+    /// own, so that each seed keeps the other faults that it has always had.
+    pub(crate) fn draw_amnesia(&mut self) {
+        let dice = &mut Dice::seed_from_u64(self.seed ^ 0x616d_6e65);
+        self.reckless = dice.random();
+        if self.reckless && dice.random() {
+            self.faults.extend(Fault::draw_amnesia(dice, self.calm_at));
+        }
     }
 
     fn draw_machines(&mut self, dice: &mut Dice) {

@@ -38,6 +38,7 @@ impl Scenario {
         if dice.random_ratio(1, 4) {
             scenario.draw_flips(dice);
         }
+        scenario.draw_amnesia();
         scenario
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rand::SeedableRng;
-use relaywood_proto::{Genesis, Micros, Node, Round, StationId, founding_writes};
+use relaywood_proto::{File, Genesis, Micros, Node, Round, StationId, founding_writes};
 
 use crate::agenda::{Action, Agenda};
 use crate::attack::Plot;
@@ -91,6 +91,12 @@ impl World {
         self.scenario.sync = longest;
     }
 
+    /// Lets the run go on whatever happens, to see what stations do when no promise holds any more.
+    pub fn stop_judging(&mut self) {
+        self.checkers.clear();
+        self.record.branches.is_unjudged = true;
+    }
+
     /// The true time.
     pub fn now(&self) -> Micros {
         self.agenda.now()
@@ -156,6 +162,9 @@ impl World {
             }
             Action::Sync(id, start, file) if lives(id, start) => {
                 let Some(ticket) = self.hosts[id.index()].disk.sync(file) else { return Ok(()) };
+                if !matches!(file, File::Outbox | File::Council) {
+                    self.witness_disk(id)?;
+                }
                 self.give(id, Input::Synced(ticket));
                 return self.wake(id);
             }
@@ -180,6 +189,13 @@ impl World {
         self.record.enter(now, station, &happening)?;
         let record = &self.record;
         self.checkers.iter_mut().try_for_each(|checker| checker.see(record, station, &happening))
+    }
+
+    pub(crate) fn witness_disk(&mut self, station: StationId) -> Checked {
+        let (disk, layout) = (&self.hosts[station.index()].disk, &self.record.layout);
+        let has_model = layout.fragment_ids().all(|id| disk.usage(File::Fragment(id)).0 > 0);
+        let seal = disk.newest_seal().filter(|_| has_model);
+        self.witness(station, Happening::Stored(seal.as_ref()))
     }
 
     /// Shows the checkers a node that has said all that it had to say.

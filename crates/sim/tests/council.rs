@@ -100,6 +100,7 @@ fn any_minority_may_lose_its_disks_while_the_leader_lives() {
     ];
     let tally = World::new(scenario).run().unwrap();
     assert_eq!((tally.disks_lost, tally.elections), (3, 1));
+    assert_eq!((tally.abandoned, tally.waited, tally.beyond_promises), (0, 0, 0));
 }
 
 #[test]
@@ -205,21 +206,20 @@ fn a_founder_with_its_first_disk_asks_the_others_before_it_seals_alone() {
         let mut scenario = Scenario { calm_at: CALM_AT, reckless: true, ..Scenario::quiet(3, 1) };
         scenario.machines[1..].iter_mut().for_each(|machine| machine.joins_at = 4 * SECOND);
         scenario.faults = vec![fault(10_000, away_until_ms, &[0], crash(Loss::Recent(7 * SECOND)))];
-        assert_eq!(World::new(scenario).run().unwrap().disks_lost, 1);
+        let tally = World::new(scenario).run().unwrap();
+        assert_eq!((tally.disks_lost, tally.abandoned), (1, 0));
+        assert_eq!((tally.waited, tally.beyond_promises), (0, 0));
     }
 }
 
-/// A council of one cannot survive an old disk. It must stop, and not fork.
+/// A council of one has no other log to go by, so it takes the seals from the others.
 #[test]
 fn no_round_is_sealed_again_while_a_witness_has_it_in_its_books() {
     let mut scenario = Scenario { calm_at: CALM_AT, reckless: true, ..Scenario::quiet(4, 1) };
     scenario.settings.council_size = Some(1);
     scenario.faults = vec![fault(10_000, 11_000, &[0], crash(Loss::Recent(5 * SECOND)))];
-    let mut world = World::new(scenario);
-    world.run_until(11 * SECOND).unwrap();
-    let round = world.record().round();
-    world.run_until(CALM_AT).unwrap();
-    assert_eq!(world.record().round(), round);
+    let tally = World::new(scenario).run().unwrap();
+    assert_eq!((tally.abandoned, tally.waited, tally.beyond_promises), (0, 0, 0));
 }
 
 /// 0 sleeps through its own fall, for long enough to dial afresh when it wakes. By then 2 has gone, and 1
@@ -306,7 +306,9 @@ fn one_voter_of_two_does_not_go_on_without_the_others_disk() {
             fault(7_500, 8_000, &[0], crash(Loss::Everything)),
             fault(7_500, 20_000, &[2], crash(Loss::Unsynced)),
         ];
-        World::new(scenario).run_until(19 * SECOND).unwrap();
+        let mut world = World::new(scenario);
+        world.run_until(19 * SECOND).unwrap();
+        assert_eq!(world.record().abandoned().count(), 0);
     }
 }
 
@@ -316,9 +318,6 @@ fn a_council_whose_disks_are_all_old_seals_no_round_again() {
     let mut scenario = Scenario { calm_at: CALM_AT, reckless: true, ..Scenario::quiet(6, 1) };
     scenario.settings.council_size = Some(3);
     scenario.faults = vec![fault(10_000, 11_000, &[0, 1, 2], crash(Loss::Recent(5 * SECOND)))];
-    let mut world = World::new(scenario);
-    world.run_until(11 * SECOND).unwrap();
-    let round = world.record().round();
-    world.run_until(CALM_AT).unwrap();
-    assert_eq!(world.record().round(), round);
+    let tally = World::new(scenario).run().unwrap();
+    assert_eq!((tally.abandoned, tally.waited, tally.beyond_promises), (0, 0, 0));
 }

@@ -19,7 +19,7 @@ const MOST_DOUBLINGS: u32 = 4;
 pub(super) struct Timer {
     ticked_at: Micros,
     last_leader: Option<StationId>,
-    leaderless_since: Option<Micros>,
+    pub leaderless_since: Option<Micros>,
     /// How many times we have given up on an election since there was last a leader.
     given_up: u32,
 }

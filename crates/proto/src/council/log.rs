@@ -7,13 +7,13 @@ use raft::eraftpb::{self, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 use serde::{Deserialize, Serialize};
 
-use super::wire::{Base, Entry, Position, Purpose};
+use super::wire::{Base, Entry, Position, Purpose, raft_id};
 use crate::effects::Effects;
 use crate::node::flips::flipped;
 use crate::{Corruption, File, Halt, MS, Micros, Round, StationId, encode};
 
 /// The log of a founding member starts here, so that it is ahead of an empty one.
-const FOUNDING: Position = Position { term: 1, index: 1 };
+pub(super) const FOUNDING: Position = Position { term: 1, index: 1 };
 
 /// No real term or index comes near this, and no sum of a few below it overflows.
 const MAX_POSITION: u64 = 1 << 56;
@@ -53,6 +53,11 @@ fn record(record: Record) -> Bytes {
 pub(crate) fn founding_log(council: &[StationId], round: Round) -> Vec<Bytes> {
     let base = Base { position: FOUNDING, round, voters: council.to_vec(), ..Base::default() };
     vec![record(Record::Base(base))]
+}
+
+/// A log that starts at `base`, of a member that may have voted in `term`.
+pub(super) fn fresh_log(base: Base, term: u64, me: StationId) -> Vec<Bytes> {
+    vec![record(Record::Base(base)), record(Record::Vote { term, vote: raft_id(me) })]
 }
 
 impl Log {
@@ -96,9 +101,16 @@ impl Log {
         self.get(self.hard.commit).map_or(self.base.position, |entry| entry.position)
     }
 
+    /// Whether a log that has an entry at `theirs` differs from what this one knows to be committed.
+    pub fn is_contradicted_by(&self, theirs: Position) -> bool {
+        let ours = self.get(theirs.index).map(|entry| entry.position.term);
+        theirs.index <= self.hard.commit
+            && ours.map_or(theirs.term > self.base.position.term, |term| term != theirs.term)
+    }
+
     /// The last round that the entries up to `index` seal. It must not be before `applied`.
     pub fn round_at(&self, index: u64) -> Round {
-        let unapplied = self.applied.position.index + 1..=index;
+        let unapplied = self.applied.position.index + 1..=index.min(self.last().index);
         let round = |index| match self.get(index)?.purpose {
             Purpose::Seal(round) => Some(round),
             _ => None,

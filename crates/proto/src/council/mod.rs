@@ -8,6 +8,7 @@
 //! | `election` | when to stand for the lead |
 //! | `writes` | nothing is promised before it is on the disk |
 //! | `rejoin` | earning the vote back after a start |
+//! | `witnesses` | what the other stations must say first, if there is no leader |
 //! | `outsider` | what a station with no seat keeps, and answers |
 //! | `leading` | what only a leader does |
 //! | `handover` | when a leader makes way for another |
@@ -22,6 +23,7 @@ mod outsider;
 mod rejoin;
 pub(crate) mod seats;
 mod wire;
+mod witnesses;
 mod writes;
 
 use bytes::Bytes;
@@ -35,7 +37,8 @@ pub(crate) use self::log::founding_log;
 pub(crate) use self::outsider::Outsider;
 use self::rejoin::{Inquiry, Rejoin};
 pub use self::wire::CouncilMessage;
-use self::wire::{Body, Entry, Purpose, RaftMessage, raft_id, station_of};
+pub(crate) use self::wire::Progress;
+use self::wire::{Base, Body, Entry, Purpose, RaftMessage, raft_id, station_of};
 use self::writes::Writes;
 use crate::effects::Effects;
 use crate::{Chain, Corruption, File, Halt, Link, Message, Micros, Round, StationId};
@@ -49,6 +52,8 @@ pub(crate) struct Circumstances<'a> {
     pub seats: &'a [StationId],
     /// The newest seal, and the books.
     pub chain: &'a Chain,
+    /// How far the books and the model have come.
+    pub progress: Progress,
     /// The newest round that the books and every fragment have reached. The log can take them on.
     pub reached: Option<Round>,
     /// The newest round that checkpoints cover.
@@ -77,8 +82,8 @@ pub(crate) struct Council {
     offered: Option<(StationId, RaftMessage)>,
     /// The last entry that the node has taken.
     delivered: u64,
-    /// The last round in the node's books.
-    sealed: Round,
+    /// How far the node has come.
+    sealed: Progress,
     /// The checkpoint before the latest. The log is kept back to it, for members that are behind.
     retained: (Round, Round),
 }
@@ -131,7 +136,7 @@ impl Council {
             resigned_term: None,
             offered: None,
             delivered,
-            sealed: Round(0),
+            sealed: Progress::default(),
             retained: (round, round),
         }
     }
@@ -165,7 +170,10 @@ impl Council {
 
     /// The round that checkpoints must cover before this member can go on.
     pub fn awaited_checkpoint(&self) -> Option<Round> {
-        Some(self.offered.as_ref()?.1.base.as_ref()?.round)
+        match &self.rejoin {
+            Rejoin::Asking(inquiry) => inquiry.taking_up,
+            _ => Some(self.offered.as_ref()?.1.base.as_ref()?.round),
+        }
     }
 
     /// The oldest committed proposal that the node has not taken yet. A majority has it on disk, so it
@@ -226,6 +234,13 @@ impl Council {
                 self.rejoin = Rejoin::Behind { floor: barrier, admitted: true, since: now };
             }
             (Body::Resigned { term }, _) => self.handle_resignation(now, from, term),
+            // The council has gone on without entries that we know as committed. Raft cannot undo those.
+            (Body::Raft(message), Rejoin::Behind { .. } | Rejoin::Done)
+                if message.term >= self.raft.raft.term
+                    && message.positions().any(|one| self.raft.store().is_contradicted_by(one)) =>
+            {
+                self.restart_log(now, Base::default(), effects);
+            }
             (Body::Raft(message), Rejoin::Behind { .. } | Rejoin::Done) => self.step(from, message),
             _ => {}
         }
@@ -268,9 +283,10 @@ impl Council {
     }
 
     pub fn advance(&mut self, now: Micros, around: &Circumstances, effects: &mut Effects) {
-        self.sealed = around.chain.round();
+        self.sealed = around.progress;
         let timeout = self.election_timeout(now, around);
         if self.awaited_checkpoint().is_some_and(|round| Some(round) <= around.durable)
+            && !matches!(self.rejoin, Rejoin::Asking(_))
             && let Some(message) =
                 self.offered.take().and_then(|(from, m)| m.to_raft(from, self.me))
         {

@@ -5,10 +5,10 @@
 
 use bytes::Bytes;
 
-use super::wire::{Body, Standing};
+use super::wire::{Body, Progress, Standing};
 use super::{Council, CouncilMessage, send};
+use crate::StationId;
 use crate::effects::Effects;
-use crate::{Round, StationId};
 
 #[derive(Default)]
 pub(crate) struct Outsider {
@@ -23,7 +23,7 @@ impl Outsider {
         &self,
         from: StationId,
         message: &CouncilMessage,
-        sealed: Round,
+        sealed: Progress,
         effects: &mut Effects,
     ) {
         if let Body::Rejoin { nonce, raise_to, .. } = message.0 {

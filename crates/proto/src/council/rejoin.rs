@@ -12,26 +12,34 @@
 //!
 //! Either way it votes for no log below the floor, and does not stand until its disk has reached it.
 //!
-//! More disks may be old than that allows for, and a lone voter has nobody to overlap with. So a member
-//! asks some *witnesses* from outside the council as well, and takes no floor while anyone who answers
-//! has a seal that none of the logs has. The council then stays down rather than seal a round again.
+//! More disks may be old than that allows for, or empty. So with no leader it also waits until most
+//! stations have vouched that they have no seal which those logs lack (see `witnesses`). If some have, it
+//! fetches the model from them, and starts a new log from there, which outranks all the old ones.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use raft::StateRole;
 
 use super::election::ELECTION_TICKS;
-use super::wire::{Body, Position, Standing};
+use super::log::{FOUNDING, fresh_log};
+use super::wire::{Base, Body, Position, Progress, Standing};
+use super::witnesses::Witnesses;
 use super::{Circumstances, Council, CouncilMessage, send};
 use crate::effects::Effects;
 use crate::links::BEAT;
-use crate::{Micros, Round, StationId};
+use crate::{File, Micros, Round, SECOND, StationId};
 
 /// More terms than any failing election goes through.
 pub(super) const TERM_LEAP: u64 = 1 << 20;
 
-/// How many other stations a member asks whether the run has gone further than the logs say.
-const WITNESSES: usize = 8;
+/// A witness that claims a later term than this is lying.
+const MAX_TERM: u64 = TERM_LEAP << 20;
+
+/// How long the last witnesses are waited for. They may have seals that would otherwise be abandoned.
+const STRAGGLERS: Micros = 3 * SECOND / 2;
+
+/// How long a station that claims newer seals has to produce them, if enough others vouch without it.
+const CLAIM_PATIENCE: Micros = 20 * SECOND;
 
 pub(super) enum Rejoin {
     Asking(Inquiry),
@@ -47,14 +55,36 @@ pub(super) enum Rejoin {
 pub(super) struct Inquiry {
     pub nonce: u64,
     /// The term that the others are being asked to take, or zero while there may be a leader.
-    pub raise_to: u64,
-    pub asked_at: Option<Micros>,
+    raise_to: u64,
+    /// When that term was chosen, and how far our books had come by then.
+    raised: (Micros, Progress),
+    asked_at: Option<Micros>,
     /// When the inquiry began, or last heard of a leader.
     leaderless_since: Micros,
     answers: BTreeMap<StationId, Standing>,
-    witnesses: Vec<StationId>,
-    /// The last round in the books of everyone who has answered. It is all that a witness can tell us.
-    testimony: BTreeMap<StationId, Round>,
+    witnesses: Witnesses,
+    /// The witnesses that are being asked just now.
+    calling: Vec<StationId>,
+    /// Stations to fetch the seals from that the logs lack.
+    donors: Vec<StationId>,
+    /// The round from which a new log is to start, once checkpoints cover it.
+    pub taking_up: Option<Round>,
+}
+
+/// What an inquiry has found.
+#[derive(Debug, PartialEq)]
+enum Finding {
+    /// The highest log has every seal that must be kept.
+    Floor(Position),
+    /// Our own books have them, and no log has.
+    Forgotten,
+}
+
+impl Standing {
+    /// Whether this log goes as far as a history that ends at `progress`.
+    fn covers(&self, progress: Progress) -> bool {
+        self.last.is_some_and(|last| last.term >= progress.term) && self.logged >= progress.round
+    }
 }
 
 impl Inquiry {
@@ -62,11 +92,14 @@ impl Inquiry {
         Inquiry {
             nonce,
             raise_to: 0,
+            raised: (now, Progress::default()),
             asked_at: None,
             leaderless_since: now,
             answers: BTreeMap::new(),
-            witnesses: Vec::new(),
-            testimony: BTreeMap::new(),
+            witnesses: Witnesses::default(),
+            calling: Vec::new(),
+            donors: Vec::new(),
+            taking_up: None,
         }
     }
 
@@ -78,7 +111,7 @@ impl Inquiry {
                 self.raise_to = 0;
             }
         }
-        self.testimony.insert(from, standing.sealed);
+        self.witnesses.note(from, standing.sealed);
         self.answers.insert(from, standing);
     }
 
@@ -102,33 +135,75 @@ impl Inquiry {
         all.into_iter().copied().collect()
     }
 
-    /// Moves the inquiry on, given our own standing among the answers. Returns the floor, once there
-    /// is one. Stragglers are waited for until `grace` has passed.
-    pub fn review(&mut self, now: Micros, voters: &[StationId], grace: Micros) -> Option<Position> {
+    /// Whether the logs are as the run's or the epoch's founding left them. The stations need not all
+    /// have started yet.
+    fn is_founding(&self, majority: usize) -> bool {
+        let logs = || self.answers.values().filter_map(|standing| standing.last);
+        logs().count() >= majority && logs().all(|last| last == FOUNDING)
+    }
+
+    /// Moves the inquiry on, given our own standing among the answers, and how far our books go.
+    /// Slow voters are waited for until `grace` has passed, and seals that a station claims to have for as
+    /// long as `awaits_claims` holds.
+    fn review(
+        &mut self,
+        now: Micros,
+        voters: &[StationId],
+        ours: Progress,
+        (grace, awaits_claims): (Micros, bool),
+    ) -> Option<Finding> {
         let counts = |standing: &&Standing| {
             !standing.led && (standing.last.is_none() || standing.term >= self.raise_to)
         };
         let answers: Vec<_> =
             voters.iter().filter_map(|id| self.answers.get(id)).filter(counts).collect();
-        let logs = answers.iter().filter_map(|standing| standing.last);
+        let logs = answers.iter().filter(|standing| standing.last.is_some()).count();
         let majority = voters.len() / 2 + 1;
-        let everyone = answers.len() == voters.len() && logs.clone().count() >= majority;
+        // Empty disks can be made up for only by stations outside the council.
+        let everyone = answers.len() == voters.len().max(1)
+            && (logs >= majority || !self.witnesses.are_none());
         let has_waited = now - self.leaderless_since > grace;
-        let enough = logs.clone().count() > majority && has_waited;
-        let witnessed =
-            has_waited || self.witnesses.iter().all(|id| self.testimony.contains_key(id));
-        let logged = answers.iter().map(|standing| standing.logged).max();
-        let forgotten = self.testimony.values().max().copied() > logged;
-        if !(everyone || enough) || !witnessed || forgotten {
+        let highest = answers.into_iter().max_by_key(|standing| standing.last).cloned();
+        let highest = highest.filter(|_| everyone || logs > majority && has_waited);
+
+        let is_founding = self.is_founding(majority);
+        self.calling = self.witnesses.unheard(now, self.raise_to > 0 && !is_founding);
+        (self.donors, self.taking_up) = (Vec::new(), None);
+        let highest = highest?;
+        // At a founding, this wait is all that stands for the word of most stations.
+        let has_heard_all = self.calling.is_empty()
+            || if is_founding { has_waited } else { now - self.raised.0 > STRAGGLERS };
+        if self.raise_to == 0 {
+            if has_heard_all {
+                self.raise(now, ours);
+            }
+            return None;
+        } else if !has_heard_all {
             return None;
         }
-        if self.raise_to > 0 {
-            return logs.max();
+
+        let in_hand = self.witnesses.newest(|one| highest.covers(*one)).max(Some(ours))?;
+        let claimed = self.witnesses.newest(|_| true).max(Some(in_hand))?;
+        let is_logged = highest.covers(in_hand);
+        if claimed > in_hand || !is_logged {
+            self.donors = self.witnesses.donors(now, claimed);
         }
-        let highest = self.answers.values().map(|standing| standing.term).max()?;
+        let is_vouched =
+            self.witnesses.vouch_for(in_hand) || is_founding && highest.covers(claimed);
+        if !is_vouched || claimed > in_hand && awaits_claims {
+            return None;
+        }
+        Some(highest.last.filter(|_| is_logged).map_or(Finding::Forgotten, Finding::Floor))
+    }
+
+    /// Asks for a term beyond any that we know of. What witnesses said until now may be out of date.
+    fn raise(&mut self, now: Micros, ours: Progress) {
+        let members = self.answers.values().map(|standing| standing.term);
+        let sealed = self.witnesses.newest(|one| one.term < MAX_TERM).map(|one| one.term);
+        let highest = members.chain(sealed).max().unwrap_or(0);
         self.raise_to = (highest / TERM_LEAP + 2).saturating_mul(TERM_LEAP);
-        self.asked_at = None;
-        None
+        (self.raised, self.asked_at) = ((now, ours), None);
+        self.witnesses.forget();
     }
 }
 
@@ -158,9 +233,31 @@ impl Council {
     /// The stations that this member is asking, besides the other members.
     pub fn witnesses(&self) -> &[StationId] {
         match &self.rejoin {
-            Rejoin::Asking(inquiry) => &inquiry.witnesses,
+            Rejoin::Asking(inquiry) => &inquiry.calling,
             _ => &[],
         }
+    }
+
+    /// The stations from which the node should fetch the seals that the council has forgotten.
+    pub fn donors(&self) -> &[StationId] {
+        match &self.rejoin {
+            Rejoin::Asking(inquiry) => &inquiry.donors,
+            _ => &[],
+        }
+    }
+
+    /// Starts again as after a restart, with a log that has nothing but `base`.
+    pub(super) fn restart_log(&mut self, now: Micros, base: Base, effects: &mut Effects) {
+        let records = fresh_log(base, self.raft.raft.term, self.me);
+        effects.replace(File::Council, records.clone());
+        let leaderless_since = self.timer.leaderless_since;
+        *self = Council::new(now, self.me, self.nonce.wrapping_add(1), &records, effects);
+        self.timer.leaderless_since = leaderless_since;
+    }
+
+    fn ask_again(&mut self, now: Micros) {
+        self.nonce = self.nonce.wrapping_add(1);
+        self.rejoin = Rejoin::Asking(Inquiry::new(now, self.nonce));
     }
 
     /// A station that is no member may be one's witness, or ask us to be its own. It changes no term.
@@ -177,7 +274,7 @@ impl Council {
             (Body::Standing { nonce, standing }, Rejoin::Asking(inquiry))
                 if nonce == inquiry.nonce =>
             {
-                inquiry.testimony.insert(from, standing.sealed);
+                inquiry.witnesses.note(from, standing.sealed);
             }
             _ => {}
         }
@@ -219,46 +316,82 @@ impl Council {
         if let Rejoin::Asking(Inquiry { raise_to, .. }) = self.rejoin {
             self.raise_term(raise_to);
         }
-        let (standing, members) = (self.standing(), self.log().applied.clone());
+        let standing = self.standing();
+        // A leader's log has every seal, unless it has been deposed, or the council has forgotten some.
+        if self.leading_term().is_some() && standing.logged < around.chain.round() {
+            self.resign();
+            self.ask_again(now);
+        }
         let log = &self.raft.raft.raft_log;
         let synced = Position { term: log.term(log.persisted).unwrap_or(0), index: log.persisted };
         match &mut self.rejoin {
-            Rejoin::Asking(inquiry) => {
-                inquiry.note(now, self.me, Standing { led: false, ..standing.clone() });
-                if inquiry.asked_at.is_none() {
-                    let roster = around.chain.roster();
-                    let mut others = roster.by_link();
-                    others.retain(|id| roster.may_relay(*id) && !members.voters.contains(id));
-                    inquiry.witnesses =
-                        others.into_iter().filter(|id| *id != self.me).take(WITNESSES).collect();
-                }
-                // A recruit must not raise the terms of a council that it is no part of yet.
-                let mut voters = inquiry.latest_voters();
-                if !members.members().chain(voters.iter().copied()).any(|id| id == self.me) {
-                    voters.clear();
-                }
-                if let Some(floor) = inquiry.review(now, &voters, 4 * timeout) {
-                    self.rejoin = Rejoin::Behind { floor, admitted: false, since: now };
-                } else if inquiry.asked_at.is_none_or(|at| effects.is_due(now, at + BEAT)) {
-                    inquiry.asked_at = Some(now);
-                    let Inquiry { nonce, raise_to, .. } = *inquiry;
-                    let body = Body::Rejoin { nonce, raise_to, committed: members.position };
-                    let known = around.seats.iter().chain(&inquiry.witnesses).copied();
-                    for peer in known.chain(members.members()).collect::<BTreeSet<_>>() {
-                        send(peer, body.clone(), effects);
-                    }
-                }
-            }
+            Rejoin::Asking(_) => self.inquire(now, around, standing, timeout, effects),
             Rejoin::Behind { floor, .. } if standing.last.is_some() && synced >= *floor => {
                 self.rejoin = Rejoin::Done
             }
             Rejoin::Behind { since, .. } if standing.led => *since = now,
             // Whoever had the floor's log has gone.
             Rejoin::Behind { since, .. } if self.timer.gives_up(now - *since, timeout) => {
-                self.nonce = self.nonce.wrapping_add(1);
-                self.rejoin = Rejoin::Asking(Inquiry::new(now, self.nonce));
+                self.ask_again(now);
             }
             _ => {}
+        }
+    }
+
+    fn inquire(
+        &mut self,
+        now: Micros,
+        around: &Circumstances,
+        standing: Standing,
+        timeout: Micros,
+        effects: &mut Effects,
+    ) {
+        let members = self.log().applied.clone();
+        let Rejoin::Asking(inquiry) = &mut self.rejoin else { return };
+        inquiry.note(now, self.me, Standing { led: false, ..standing });
+        let ours = Progress { term: around.chain.term(), round: around.chain.round() };
+        // Books that go beyond every log know better who sits.
+        let mut voters = match inquiry.answers.values().any(|standing| standing.covers(ours)) {
+            true => inquiry.latest_voters(),
+            false => around.seats.to_vec(),
+        };
+        inquiry.witnesses.summon(around.chain.roster(), &voters);
+        // A recruit must not raise the terms of a council that it is no part of yet.
+        if !members.members().chain(voters.iter().copied()).any(|id| id == self.me) {
+            voters.clear();
+        }
+        let awaits_claims = self.timer.leaderless_since.is_none_or(|at| now - at < CLAIM_PATIENCE);
+        match inquiry.review(now, &voters, ours, (4 * timeout, awaits_claims)) {
+            Some(Finding::Floor(floor)) => {
+                self.rejoin = Rejoin::Behind { floor, admitted: false, since: now };
+                return;
+            }
+            Some(Finding::Forgotten) if around.durable.min(around.reached) < Some(ours.round) => {
+                inquiry.taking_up = Some(ours.round);
+            }
+            // Answers from before we had these seals do not show that the logs lack them.
+            Some(Finding::Forgotten) if inquiry.raised.1 != ours => inquiry.raise(now, ours),
+            Some(Finding::Forgotten) if around.seats.contains(&self.me) => {
+                // No log of an earlier term reaches this index, so all of them take it as a snapshot.
+                let term = inquiry.raise_to;
+                let position = Position { term, index: ((term / TERM_LEAP) << 32) + ours.round.0 };
+                let (round, voters) = (ours.round, around.seats.to_vec());
+                return self.restart_log(
+                    now,
+                    Base { position, round, voters, learners: Vec::new() },
+                    effects,
+                );
+            }
+            _ => {}
+        }
+        if inquiry.asked_at.is_none_or(|at| effects.is_due(now, at + BEAT)) {
+            inquiry.asked_at = Some(now);
+            let Inquiry { nonce, raise_to, .. } = *inquiry;
+            let body = Body::Rejoin { nonce, raise_to, committed: members.position };
+            let known = around.seats.iter().chain(&inquiry.calling).chain(&inquiry.donors).copied();
+            for peer in known.chain(members.members()).collect::<BTreeSet<_>>() {
+                send(peer, body.clone(), effects);
+            }
         }
     }
 }
@@ -279,10 +412,13 @@ mod tests {
                     Standing { term: inquiry.raise_to, last, ..Standing::default() },
                 );
             }
-            inquiry.review(10, &voters, 5)
+            inquiry.review(10, &voters, Progress::default(), (5, true))
         };
         assert_eq!(ask(), None, "no floor is taken before the terms are raised");
-        ask().map(|floor| floor.index)
+        match ask()? {
+            Finding::Floor(floor) => Some(floor.index),
+            Finding::Forgotten => None,
+        }
     }
 
     #[test]

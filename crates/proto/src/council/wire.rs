@@ -61,8 +61,16 @@ pub(super) struct Standing {
     pub proposed: Vec<StationId>,
     /// The last round in its log, committed or not.
     pub logged: Round,
-    /// The last round in its books.
-    pub sealed: Round,
+    /// How far its books and its model have come.
+    pub sealed: Progress,
+}
+
+/// How far a history goes: the term of its last seal, and that seal's round. A later term outranks a
+/// higher round, since the earlier term's last seals may have been abandoned.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Progress {
+    pub term: u64,
+    pub round: Round,
 }
 
 /// A change to the members. One at a time is enough for a safe change of majority.
@@ -121,6 +129,15 @@ pub(super) fn raft_id(station: StationId) -> u64 {
 
 pub(super) fn station_of(raft_id: u64) -> Option<StationId> {
     Some(StationId(u32::try_from(raft_id.checked_sub(1)?).ok()?))
+}
+
+impl RaftMessage {
+    /// The places that a leader's message says are in its log.
+    pub fn positions(&self) -> impl Iterator<Item = Position> {
+        let previous = (self.kind() == Some(MessageType::MsgAppend)).then_some(self.log);
+        let entries = self.entries.iter().map(|entry| entry.position);
+        previous.into_iter().chain(entries).chain(self.base.as_ref().map(|base| base.position))
+    }
 }
 
 impl CouncilMessage {

@@ -85,6 +85,10 @@ impl Node {
             (Link::In(peer), Message::Want { edge, fragment, have }) => {
                 self.on_want(peer, edge, fragment, have)
             }
+            (Link::In(_), Message::WantBooks) => {
+                self.on_want_books(link);
+                Ok(())
+            }
             (Link::In(peer), Message::Delivered { edge, round }) => {
                 self.on_delivered(peer, edge, round);
                 Ok(())

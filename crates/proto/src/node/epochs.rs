@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 use rand::Rng;
 
 use super::Node;
+use crate::children::MAX_BACKLOG;
 use crate::council::{self, Council, Outsider};
 use crate::guard::Budgets;
 use crate::relay::Relay;
@@ -21,8 +22,8 @@ use crate::{
 pub(super) struct Epochs {
     /// What the far end of each connection has announced. Silence means the first epoch.
     announced: BTreeMap<Link, u32>,
-    /// The write that erases the old epoch's log. The new books must not reach the disk before it.
-    erasing: Option<Ticket>,
+    /// The writes that erase the old history's logs. The new books must not reach the disk before them.
+    erasing: Vec<Ticket>,
     /// Whether the operator has just made this station the founder. Only memory holds it, so that a
     /// station that loses its disk later can never found the same epoch again.
     founding: bool,
@@ -30,11 +31,11 @@ pub(super) struct Epochs {
 
 impl Epochs {
     pub fn handle_synced(&mut self, ticket: Ticket) {
-        self.erasing.take_if(|erasing| *erasing == ticket);
+        self.erasing.retain(|erasing| *erasing != ticket);
     }
 
     pub fn may_checkpoint(&self) -> bool {
-        self.erasing.is_none()
+        self.erasing.is_empty()
     }
 }
 
@@ -93,8 +94,8 @@ impl Node {
             return self.enter_epoch(Some(peer), books);
         }
         let is_orphan = self.uplink.parent().is_none() && self.leadership.is_none();
-        let is_new_leader = self.leadership.is_some() && self.sealer().is_none();
-        let wanted = is_new_leader && self.chain.roster().is_trusted(peer)
+        let is_in_doubt = self.leadership.is_some() || self.diverged.is_some();
+        let wanted = is_in_doubt && self.chain.roster().is_trusted(peer)
             || is_orphan && theirs.orders() > ours.orders();
         if wanted && theirs.epoch() == ours.epoch() {
             return self.on_books(peer, books.seal, books.books);
@@ -111,11 +112,21 @@ impl Node {
     }
 
     /// A new leader may not know that its last seals have committed. It finds out by committing more,
-    /// but the members that it needs for that may first need the model as of those seals, from it.
+    /// but the members that it needs for that may first need the model as of those seals, from it. And a
+    /// leader whose council has forgotten seals must hear of them, and stop.
     pub(super) fn correct_leader(&mut self, peer: StationId, pulse: &Pulse) {
         let is_behind = pulse.rooted && pulse.path == [peer] && pulse.round < self.chain.round();
-        if is_behind && self.now - self.applied_at > SECOND {
+        // Any other station's books would lead it to a model that nobody could hand over.
+        let is_donor = self.chain.roster().may_relay(self.me) && self.replica.is_whole(&self.chain);
+        let may_correct = is_donor || self.council.is_some();
+        if is_behind && may_correct && self.now - self.applied_at > SECOND {
             self.send_books(Link::Out(peer));
+        }
+    }
+
+    pub(super) fn on_want_books(&mut self, link: Link) {
+        if self.effects.backlog(link) < MAX_BACKLOG {
+            self.send_books(link);
         }
     }
 
@@ -130,18 +141,30 @@ impl Node {
     /// Takes up a later epoch's books, even if that means going back some rounds.
     fn enter_epoch(&mut self, from: Option<StationId>, excerpt: Excerpt) -> Result<(), Rejection> {
         excerpt.check(self.chain.books(), &*self.keys)?;
+        self.change_history(from, excerpt, "the operator founded a new council")
+    }
+
+    /// Takes up books that have been checked, and drops all that came of seals which they may not have.
+    pub(super) fn change_history(
+        &mut self,
+        from: Option<StationId>,
+        excerpt: Excerpt,
+        reason: &'static str,
+    ) -> Result<(), Rejection> {
         self.chain = Chain::resume(self.chain.layout().clone(), excerpt.seal, excerpt.books)?;
         self.effects.event(Event::Restored { round: self.chain.round(), from });
         (self.applied_at, self.progress_at) = (self.now, self.now);
         (self.council, self.outsider) = (None, Outsider::default());
-        let erasing = Some(self.effects.replace(File::Council, Vec::new()));
+        let mut erasing = self.seal_log.erase(&mut self.effects).to_vec();
+        erasing.push(self.effects.replace(File::Council, Vec::new()));
+        self.diverged = None;
         self.epochs = Epochs { erasing, ..Epochs::default() };
         self.checkpoints.forget(self.now);
-        self.replica.forget_beyond(&self.chain);
+        self.replica.keep_current(&self.chain);
         self.relay = Relay::default();
         self.budgets = Budgets::default();
-        self.outbox.settle(&self.chain, &[], &mut self.effects);
-        self.change_parent(None, "the operator founded a new council");
+        self.outbox.settle_after_jump(&self.chain, true, &mut self.effects);
+        self.change_parent(None, reason);
         for link in self.effects.backlogs.keys().copied().collect::<Vec<_>>() {
             self.effects.hang_up(link);
             self.handle_disconnected(self.now, link);

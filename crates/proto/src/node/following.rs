@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use super::Node;
-use crate::replay::{Failure, Replay, Replayed};
+use crate::replay::{Failure, Proposal, Replay, Replayed};
 use crate::replica::{Fragment, Sealed};
 use crate::strain::Route;
 use crate::{
@@ -32,6 +32,10 @@ impl Node {
             self.time_seal(sent_at, sum.0.len(), Route::Tree);
         }
         let round = seal.round;
+        if self.note_divergence(&seal) || self.diverged.is_some() && round != self.chain.round() + 1
+        {
+            return Ok(());
+        }
         if round > self.chain.round() + 1 {
             self.change_parent(None, "the parent skipped a seal");
             return Ok(());
@@ -141,7 +145,7 @@ impl Node {
     /// Tells the other parts of the seal that the chain has just taken.
     fn extend_chain(&mut self, seal: Arc<Seal>, manifest: Arc<[Entry]>, sum: Option<Whole>) {
         let round = seal.round;
-        self.applied_at = self.now;
+        (self.applied_at, self.diverged) = (self.now, None);
         self.usual_entries = (3 * self.usual_entries + manifest.len()) / 4;
         let sum_bytes = sum.as_ref().and_then(|sum| Some(sum.packed.as_ref()?.0.len()));
         self.effects.event(Event::Applied {
@@ -164,6 +168,9 @@ impl Node {
                 by_raft,
                 &mut self.effects,
             );
+            if self.replica.is_whole(&self.chain) {
+                self.seal_log.add(&Proposal { seal: seal.clone(), sum: sealed.packed() });
+            }
             self.replica.remember(sealed);
         }
         self.review_leaves(&seal);
@@ -204,11 +211,14 @@ impl Node {
         if excerpt.books.mandate.epoch() != self.chain.books().mandate.epoch() {
             return Err(Rejection::Mismatch("the epoch of the connection"));
         }
+        if !self.is_continued_by(&excerpt) {
+            return self.on_other_history(peer, excerpt);
+        }
         self.chain = Chain::resume(self.chain.layout().clone(), excerpt.seal, excerpt.books)?;
         (self.applied_at, self.progress_at) = (self.now, self.now);
         self.effects.event(Event::Restored { round: self.chain.round(), from: Some(peer) });
         self.relay.close(self.chain.round());
-        self.outbox.settle(&self.chain, &[], &mut self.effects);
+        self.outbox.settle_after_jump(&self.chain, false, &mut self.effects);
         self.strain.note_jump(self.period());
         self.asked.clear();
         self.replan();

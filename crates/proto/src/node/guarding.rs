@@ -165,7 +165,7 @@ impl From<&Message> for Request {
         match message {
             Message::Parcel(_) => Request::Parcel,
             Message::Want { .. } => Request::Fragment,
-            Message::Attach { .. } => Request::Edge,
+            Message::Attach { .. } | Message::WantBooks => Request::Edge,
             _ => Request::Message,
         }
     }

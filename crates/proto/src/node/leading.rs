@@ -5,7 +5,7 @@ use rand::Rng;
 
 use super::Node;
 use super::following::Whole;
-use crate::council::{Circumstances, Council};
+use crate::council::{Circumstances, Council, Progress};
 use crate::guard::Quarantines;
 use crate::links::BEAT;
 use crate::replay::Proposal;
@@ -75,15 +75,21 @@ impl Node {
         if message.claims_the_lead() && self.conduct.has_offended(self.now, peer) {
             return Ok(());
         }
-        let seated = self.chain.books().council.contains(&peer);
+        let (seated, progress) = (self.chain.books().council.contains(&peer), self.progress());
         match &mut self.council {
             Some(council) if seated || council.members().any(|member| member == peer) => {
                 council.handle_message(self.now, peer, message, &mut self.effects);
             }
             Some(council) => council.handle_stranger(peer, message, &mut self.effects),
-            None => self.outsider.answer(peer, &message, self.chain.round(), &mut self.effects),
+            None => self.outsider.answer(peer, &message, progress, &mut self.effects),
         }
         Ok(())
+    }
+
+    /// How far this station has come, in a form that it could pass on.
+    fn progress(&self) -> Progress {
+        let reached = self.replica.reached().map(|round| round.min(self.chain.round()));
+        reached.map_or_else(Progress::default, |round| Progress { term: self.chain.term(), round })
     }
 
     pub(super) fn advance_council(&mut self) {
@@ -93,7 +99,10 @@ impl Node {
         if self.council.as_ref().is_some_and(Council::has_lost_pace) && !self.is_in_lockstep() {
             self.strain.rest(self.now);
         }
-        if let Some(council) = &mut self.council {
+        let progress = self.council.as_ref().map(|_| self.progress());
+        self.uplink.donors.clear();
+        if let Some((council, progress)) = self.council.as_mut().zip(progress) {
+            self.uplink.donors.extend(council.donors());
             let roster = self.chain.roster();
             let mut seats = self.chain.books().council.clone();
             seats.sort_by(|a, b| roster.link_mbit(*b).total_cmp(&roster.link_mbit(*a)));
@@ -123,6 +132,7 @@ impl Node {
                 self.children.iter().filter(|(_, c)| c.by_raft).map(|(id, _)| id).collect();
             let whole_at = self.replica.is_whole(&self.chain).then(|| self.chain.round());
             let reached = self.replica.reached().min(Some(self.chain.round()));
+            let reached = reached.filter(|_| self.diverged.is_none());
             let durable = self.checkpoints.durable_round(self.chain.layout());
             if let Some(round) =
                 council.awaited_checkpoint().filter(|round| Some(*round) <= whole_at)
@@ -134,6 +144,7 @@ impl Node {
                 &Circumstances {
                     seats: &seats,
                     chain: &self.chain,
+                    progress,
                     reached,
                     durable,
                     round_trip: round_trip + self.genesis.settings.busy_time(),
@@ -209,6 +220,9 @@ impl Node {
     fn apply_proposal(&mut self, round: Round, bytes: &[u8]) {
         let proposal = Proposal::decode(bytes).ok_or(Corruption::Proposal);
         let Some(Proposal { seal, sum }) = self.effects.require(proposal) else { return };
+        if self.note_divergence(&seal) {
+            return;
+        }
         let ours = self.sealer().filter(|_| seal.signer == self.me);
         let sum = match ours.and_then(|sealer| sealer.outcome(&seal)) {
             Some((after, vector)) => Ok(Whole { vector, packed: Some(sum), after: Some(after) }),
@@ -292,6 +306,8 @@ impl Node {
         }
         let mut amendments = self.amendments(&report, &summary);
         amendments.extend(self.ordered_amendment());
+        let term = self.leadership.as_ref().map_or(0, |leadership| leadership.term);
+        let stable = self.stable_round(term);
         let (Some(Leadership { sealer: Some(sealer), .. }), Some(council)) =
             (&mut self.leadership, &mut self.council)
         else {
@@ -305,6 +321,8 @@ impl Node {
             report: &report,
             summary: &summary,
             bottleneck_mbit: self.plan.bottleneck_mbit(),
+            term,
+            stable,
         };
         let proposal = sealer.propose(self.now, &desk, self.relay.get(schedule.round), amendments);
         let Some(proposal) = self.effects.require(proposal) else { return };

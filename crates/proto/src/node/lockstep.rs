@@ -129,8 +129,16 @@ impl Node {
             let open = self.relay.iter_mut().find(|(open, _)| *open == round);
             if let Some(sum) = open.and_then(|(_, open)| open.take_inward(self.now)) {
                 let Some(packed) = self.effects.require(sum.pack()) else { return };
-                self.effects
-                    .send(link, super::relaying::parcel(edge, self.now, round, sum, packed));
+                self.effects.send(
+                    link,
+                    super::relaying::parcel(
+                        edge,
+                        self.now,
+                        (round, self.chain.terms(round)),
+                        sum,
+                        packed,
+                    ),
+                );
             }
             if !told {
                 self.effects.send(link, Message::Delivered { edge, round });

@@ -12,6 +12,7 @@ mod lockstep;
 mod offering;
 mod orders;
 mod relaying;
+mod stability;
 mod status;
 mod tree;
 
@@ -40,6 +41,7 @@ use crate::links::{BEAT, Links};
 use crate::outbox::{self, Outbox};
 use crate::relay::Relay;
 use crate::replica::{Fragment, Replica};
+use crate::seal_log::SealLog;
 use crate::sealer::FIRST_PERIOD;
 use crate::strain::Strain;
 use crate::table::Table;
@@ -98,6 +100,9 @@ pub struct Node {
     chain: Chain,
     replica: Replica,
     checkpoints: Checkpoints,
+    seal_log: SealLog,
+    /// While the seals that come do not follow ours: when to ask for the books next.
+    diverged: Option<Micros>,
     /// When the chain last moved.
     applied_at: Micros,
     /// When the chain or a fragment last moved.
@@ -160,6 +165,9 @@ impl Node {
             fill_from_first_weights(&mut fragments, &genesis, weights);
         }
 
+        let logged = SealLog::open(read).inspect_err(|file| effects.halt(Halt::Undecodable(*file)));
+        let (seal_log, seals) = logged.unwrap_or_default();
+
         let incarnation = Incarnation(rng.random());
         let (mut outbox, first_start) =
             Outbox::open(me, incarnation, &read(File::Outbox), &mut effects);
@@ -169,7 +177,7 @@ impl Node {
             .then(|| Council::new(now, me, rng.random(), &council_log, &mut effects));
         let books = chain.books();
         let plan = Plan::new(settings, &books.roster, &books.council, &books.benched);
-        Node {
+        let mut node = Node {
             me,
             keys,
             effects,
@@ -177,6 +185,8 @@ impl Node {
             stirred: true,
             replica: Replica::new(layout.clone(), settings.norm_bound, fragments),
             checkpoints: Checkpoints::new(now, &chain, &saved, rng.random()),
+            seal_log,
+            diverged: None,
             applied_at: now,
             progress_at: now,
             asked: BTreeSet::new(),
@@ -206,7 +216,9 @@ impl Node {
             chain,
             rng,
             genesis,
-        }
+        };
+        node.replay(seals);
+        node
     }
 
     /// Stops this station for good, because of bad state. See [`Halt`].
@@ -239,6 +251,7 @@ impl Node {
         self.outbox.handle_synced(ticket, &mut self.effects);
         self.cadence.handle_synced(self.now, ticket);
         self.checkpoints.handle_synced(self.now, ticket);
+        self.seal_log.handle_synced(ticket);
         self.epochs.handle_synced(ticket);
         if let Some(council) = &mut self.council {
             council.handle_synced(self.now, ticket);
@@ -300,9 +313,8 @@ impl Node {
         self.advance_relay();
         self.children.advance(self.now, &self.chain, &self.replica, &mut self.effects);
         self.ask_for_fragments();
-        if self.epochs.may_checkpoint() {
-            self.checkpoints.advance(self.now, &self.chain, &self.replica, &mut self.effects);
-        }
+        self.ask_for_books();
+        self.advance_saving();
     }
 
     /// The name of this start.

@@ -27,12 +27,12 @@ const WORTHWHILE_LEAD: Micros = 400 * MS;
 pub(super) fn parcel(
     edge: EdgeId,
     sent_at: Micros,
-    round: Round,
+    (round, terms): (Round, Option<Terms>),
     sum: Sum,
     packed: Packed,
 ) -> Message {
     let Sum { manifest, checksum, .. } = sum;
-    Message::Parcel(Parcel { edge, sent_at, round, manifest, checksum, sum: packed })
+    Message::Parcel(Parcel { edge, sent_at, round, terms, manifest, checksum, sum: packed })
 }
 
 impl Node {
@@ -65,6 +65,9 @@ impl Node {
         let takes = !proposed && self.chain.may_take(self.me, peer);
         let Some(terms) = self.chain.terms(round).filter(|_| takes) else { return Ok(false) };
         self.check_names(peer, &parcel)?;
+        if parcel.terms != Some(terms) {
+            return Ok(false);
+        }
         let is_trusted = self.chain.roster().is_trusted(peer);
         if !is_trusted && !self.conduct.may_decode(peer, round, self.chain.round()) {
             return Ok(false);
@@ -92,7 +95,7 @@ impl Node {
         self.check_names(peer, &parcel)?;
         let sum = self.unpack_sum(&parcel)?;
         self.relay.tally_from_parent(round, &sum.vector);
-        if let Some(terms) = self.chain.terms(round) {
+        if let Some(terms) = self.chain.terms(round).filter(|terms| parcel.terms == Some(*terms)) {
             self.check_sum(&sum, &terms)?;
             self.hold(peer, round, Source::Parent, sum);
         }
@@ -184,7 +187,10 @@ impl Node {
                 let sent_at =
                     if on_time && self.cadence.just_closed(self.now) { close } else { self.now };
                 let Some(packed) = self.effects.require(sum.pack()) else { return };
-                self.effects.send(link, parcel(parent.edge, sent_at, round, sum, packed));
+                self.effects.send(
+                    link,
+                    parcel(parent.edge, sent_at, (round, self.chain.terms(round)), sum, packed),
+                );
             }
         }
     }
@@ -233,8 +239,10 @@ impl Node {
                 };
                 if let Some(sum) = open.take_outward(id, worthwhile) {
                     let packed = coding.pack(&sum.vector);
-                    self.effects
-                        .send(Link::In(id), parcel(child.edge, self.now, round, sum, packed));
+                    self.effects.send(
+                        Link::In(id),
+                        parcel(child.edge, self.now, (round, self.chain.terms(round)), sum, packed),
+                    );
                 }
             }
         }

@@ -13,6 +13,12 @@ pub struct Status {
     pub round: Round,
     /// The newest seal that the model has had. It is older than `round` while the model is being fetched.
     pub model_round: Round,
+    /// The newest round that is known to be on most trusted stations' disks.
+    #[serde(default)]
+    pub stable: Round,
+    /// The term in which the newest seal was made.
+    #[serde(default)]
+    pub term: u64,
     /// The parent.
     pub parent: Option<StationId>,
     /// The number of children.
@@ -55,6 +61,8 @@ impl Node {
         Status {
             round: self.chain.round(),
             model_round: self.replica.reached().unwrap_or_default().min(self.chain.round()),
+            stable: self.chain.stable(),
+            term: self.chain.term(),
             parent: self.uplink.parent().map(|parent| parent.station),
             children: self.children.iter().count() as u32,
             depth: path.len() as u32 - 1,

@@ -27,6 +27,7 @@ impl Node {
     fn is_serving(&self) -> bool {
         self.chain.roster().may_relay(self.me)
             && self.replica.is_whole(&self.chain)
+            && self.diverged.is_none()
             && !self.is_resting()
     }
 
@@ -64,7 +65,8 @@ impl Node {
             sequence: 0,
             epoch: self.chain.books().mandate.epoch(),
             round: self.chain.round(),
-            durable: self.checkpoints.durable_round(self.chain.layout()).unwrap_or_default(),
+            term: self.chain.term(),
+            durable: self.durable_round().unwrap_or_default(),
             drained: self.is_over() && self.outbox.len() == 0,
             sample: Sample { loop_s: self.cadence.loop_s(), ..self.sample },
             queueing: queueing.clamp(0, SECOND) as u32,

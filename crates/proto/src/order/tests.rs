@@ -69,6 +69,8 @@ fn excerpt(books: Books, signer: u8) -> Excerpt {
         state: Digest::default(),
         books: Digest::of(&books),
         horizon: Round(9),
+        stable: Round(0),
+        term: 1,
         elapsed_ms: 0,
         period_us: 1,
         amendments: Vec::new(),

@@ -70,6 +70,11 @@ impl Uplink {
                 Some(Trouble::Stalled) if available && is_ahead && is_forgiven && !defers => {
                     ("no seals came", true)
                 }
+                Some(Trouble::Stalled)
+                    if available && lead > 0 && self.donors.contains(&station) =>
+                {
+                    ("it had seals that the council had lost", false)
+                }
                 Some(Trouble::Stalled) if available && has_our_fragments => {
                     ("the parent was behind our books", false)
                 }

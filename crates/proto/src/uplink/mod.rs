@@ -65,6 +65,8 @@ pub(crate) struct Uplink {
     /// When seals were last overdue. What fallbacks said until then is no longer news.
     stalled_at: Option<Micros>,
     pub shunned: Shunned,
+    /// Stations that have seals which the council has forgotten. They are tried wherever they are.
+    pub donors: Vec<StationId>,
     /// Moves made because seals came too slowly. If they do not help, the slow link is our own.
     trailing_moves: u32,
     /// When we last left a parent for its silence. If the next falls silent too, that is likely our link.
@@ -81,6 +83,7 @@ impl Uplink {
             searching_since: None,
             stalled_at: None,
             shunned: Shunned::default(),
+            donors: Vec::new(),
             trailing_moves: 0,
             left_silent_at: None,
         }

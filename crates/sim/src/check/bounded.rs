@@ -45,7 +45,9 @@ impl Checker for Bounded {
             Happening::Wrote { file, bytes, backlog } => {
                 let limit = match file {
                     File::Outbox => MAX_RECORDS * self.update_bytes,
-                    File::Council => MAX_RECORDS * self.seal_bytes + self.books_bytes,
+                    File::Council | File::Seals(_) => {
+                        MAX_RECORDS * self.seal_bytes + self.books_bytes
+                    }
                     File::Books => self.books_bytes,
                     File::Fragment(_) => 2 * self.update_bytes,
                 };

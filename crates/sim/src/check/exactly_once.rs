@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use relaywood_proto::{Event, FragmentId, Round, StationId, Update, UpdateId, Vector};
 
 use super::{Checked, Checker, require};
+use crate::record::Sealed;
 use crate::{Happening, Record};
 
 const PROMISE: &str = "exactly once";
@@ -48,6 +49,15 @@ impl Checker for ExactlyOnce {
             }
             Happening::Event(Event::Settled { id, outcome, .. }) => {
                 let fate = record.updates.get(id).and_then(|accepted| accepted.fate);
+                let named = |sealed: &Sealed| {
+                    let mut entries = sealed.manifest.iter().filter(|entry| entry.id == *id);
+                    entries.any(|entry| {
+                        outcome.is_none_or(|o| o == (sealed.seal.round, entry.verdict))
+                    })
+                };
+                if record.abandoned().any(named) {
+                    return Ok(());
+                }
                 require!(fate.is_some(), "{id} was let go before any seal named it");
                 require!(
                     outcome.is_none() || *outcome == fate,

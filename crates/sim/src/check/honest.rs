@@ -3,7 +3,7 @@
 use relaywood_proto::{Event, Halt, Rejection, StationId};
 
 use super::{Checked, Checker, require};
-use crate::{Happening, Record, Scenario};
+use crate::{Happening, Phase, Record, Scenario};
 
 const PROMISE: &str = "honest";
 
@@ -23,7 +23,9 @@ impl Checker for Honest {
     fn see(&mut self, record: &Record, station: StationId, what: &Happening) -> Checked {
         if let Happening::Event(Event::Rejected { peer, reason, .. }) = what {
             let over_rights = matches!(reason, Rejection::Forbidden(_));
-            let fair = record.is_liar(*peer)
+            // Stations on two branches differ on what has been sealed, until one of them gives way.
+            let fair = record.branches.switches > 0 && record.phase < Phase::Steady
+                || record.is_liar(*peer)
                 || record.is_liar(station)
                 || over_rights && self.reclassified.contains(peer);
             require!(fair, "station {station} rejected a message from {peer}: {reason}");

@@ -11,6 +11,7 @@ mod norm_bound;
 pub(crate) mod progress;
 mod same_model;
 mod settings;
+mod stable;
 mod staleness;
 mod weight;
 
@@ -72,6 +73,7 @@ pub(crate) trait Checker {
 pub(crate) fn all(scenario: &Scenario) -> Vec<Box<dyn Checker>> {
     vec![
         Box::new(exactly_once::ExactlyOnce::default()),
+        Box::new(stable::Stable::default()),
         Box::new(staleness::Staleness::new(scenario)),
         Box::new(weight::Weight::new(scenario)),
         Box::new(same_model::SameModel::new(scenario)),

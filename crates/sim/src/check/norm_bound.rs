@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use relaywood_optim::Params;
-use relaywood_proto::{FragmentId, Node, Round, StationId};
+use relaywood_proto::{Event, FragmentId, Node, Round, StationId};
 
 use super::{Checked, Checker, require};
 use crate::{Happening, Record, Scenario};
@@ -24,8 +24,10 @@ impl NormBound {
 }
 
 impl Checker for NormBound {
-    fn see(&mut self, _: &Record, station: StationId, what: &Happening) -> Checked {
-        if let Happening::Started = what {
+    fn see(&mut self, record: &Record, station: StationId, what: &Happening) -> Checked {
+        // A station that gives up abandoned seals goes back, as one that restarts does.
+        let jumps = matches!(what, Happening::Event(Event::Restored { .. }));
+        if matches!(what, Happening::Started) || jumps && record.branches.switches > 0 {
             self.seen.retain(|(owner, _), _| *owner != station);
         }
         Ok(())

@@ -4,21 +4,23 @@ use std::collections::BTreeMap;
 
 use relaywood_optim::Params;
 use relaywood_proto::{
-    Amendment, Change, Digest, Event, Message, Node, Parcel, Round, StationId, Terms, Trust,
-    Update, Vector, Verdict,
+    Amendment, Change, Digest, Event, FragmentId, Message, Node, Parcel, Round, StationId, Terms,
+    Trust, Update, Vector, Verdict,
 };
 
 use super::{Checked, Checker, Violation, require};
 use crate::record::Sealed;
-use crate::{Happening, Record, Scenario};
+use crate::{Happening, Phase, Record, Scenario};
 
 const PROMISE: &str = "same model";
 
 pub struct SameModel {
     stations: u32,
     removal_ordered: bool,
-    /// Each fragment's state after each of its rounds, replayed from what the origins accepted.
-    replay: Vec<Vec<Params>>,
+    /// The digest of each fragment's first state.
+    first: Vec<Digest>,
+    /// The state after each round, replayed from what the origins accepted, by its digest.
+    replay: BTreeMap<Digest, Params>,
     /// The round that each station has said it is at.
     reached: Vec<Round>,
     /// The round at which each station's whole model was last found right.
@@ -34,14 +36,15 @@ impl SameModel {
             let mut part = Vec::new();
             layout.gather(fragment, &weights, &mut part);
             let shapes: Vec<_> = layout.strips(fragment).iter().map(|strip| strip.shape).collect();
-            vec![Params::shaped(part, &shapes)]
+            Params::shaped(part, &shapes)
         };
         let stations = scenario.machines.len();
-        let replay = layout.fragment_ids().map(first).collect();
+        let firsts: Vec<_> = layout.fragment_ids().map(first).collect();
         SameModel {
             stations: stations as u32,
             removal_ordered: false,
-            replay,
+            first: firsts.iter().map(Digest::of_params).collect(),
+            replay: firsts.into_iter().map(|params| (Digest::of_params(&params), params)).collect(),
             reached: vec![Round(0); stations],
             compared: vec![None; stations],
             lies: BTreeMap::new(),
@@ -72,33 +75,39 @@ impl SameModel {
         let idle = sum.0.iter().all(|value| *value == 0);
         require!(idle || seal.step.is_some(), "round {round} takes no step with its sum");
 
-        let states = &mut self.replay[fragment.index()];
-        let before = &states[states.len() - 1];
+        let before = &self.replay[&self.state(record, fragment, Round(round.0 - 1))];
         let unit = seal.terms.map_or(0.0, |terms| terms.scale.grid / self.stations as f32);
         let after = seal.step.map_or(before.clone(), |step| before.stepped(&step, &sum.0, unit));
         require!(
             Digest::of_params(&after) == seal.state,
             "round {round}'s state is not the replay's"
         );
-        states.push(after);
+        self.replay.insert(seal.state, after);
         Ok(())
+    }
+
+    /// The digest of a fragment's state as of `round`.
+    fn state(&self, record: &Record, fragment: FragmentId, round: Round) -> Digest {
+        let next = record.layout.next_round(fragment, round);
+        let last = Round(next.0.saturating_sub(record.layout.fragments.into()));
+        record.sealed(last).map_or(self.first[fragment.index()], |sealed| sealed.seal.state)
     }
 
     /// What a liar logged is no guide to what it sent. Its share of a round must be some parcel that it
     /// sent there, which names just its entries in the seal and is within the cap.
     fn with_lie(
-        &mut self,
+        &self,
         record: &Record,
         sealed: &Sealed,
         honest: Vector,
     ) -> Result<Vector, Violation> {
-        let (seal, parcels) = (&sealed.seal, self.lies.remove(&sealed.seal.round));
+        let (seal, parcels) = (&sealed.seal, self.lies.get(&sealed.seal.round));
         let entries = sealed.manifest.iter().filter(|entry| record.is_liar(entry.id.origin));
         if entries.clone().next().is_none() {
             return Ok(honest);
         }
         let cap = seal.terms.map_or(0.0, |terms| terms.cap_steps(self.stations));
-        let mut sums = parcels.iter().flatten().filter_map(|parcel| {
+        let mut sums = parcels.into_iter().flatten().filter_map(|parcel| {
             let mut sum = parcel.sum.unpack(honest.0.len()).ok()?;
             let lawful = parcel.manifest.iter().eq(entries.clone()) && sum.norm() <= cap;
             sum.add(&honest);
@@ -137,10 +146,15 @@ impl Checker for SameModel {
             Happening::Started => (*reached, self.compared[station.index()]) = (Round(0), None),
             Happening::Event(Event::Restored { round, .. }) => {
                 require!(
-                    *round <= record.round(),
+                    *round <= record.round()
+                        || record.abandoned().any(|one| one.seal.round == *round),
                     "station {station} is at the unsealed round {round}"
                 );
-                require!(*round >= *reached, "station {station} went back to round {round}");
+                let has_lost_seals = record.abandoned().any(|one| one.seal.round == *reached);
+                require!(
+                    *round >= *reached || has_lost_seals,
+                    "station {station} went back to round {round}"
+                );
                 *reached = *round;
             }
             Happening::Event(Event::Applied { seal, manifest, .. }) => {
@@ -151,7 +165,7 @@ impl Checker for SameModel {
                 );
                 *reached = round;
                 let same = |first: &Sealed| first.seal == *seal && first.manifest == *manifest;
-                require!(record.sealed(round).is_some_and(same), "round {round} has two seals");
+                require!(record.find(seal).is_some_and(same), "round {round} has two seals");
             }
             Happening::Sent { message: Message::Parcel(parcel), .. } if record.is_liar(station) => {
                 self.lies.entry(parcel.round).or_default().push(parcel.clone());
@@ -169,11 +183,15 @@ impl Checker for SameModel {
         if std::mem::replace(compared, whole.then_some(round)) == Some(round) {
             return Ok(());
         }
-        let fragments = u64::from(record.layout.fragments);
+        // Until the cluster has recovered, a station may still be on an abandoned branch.
+        let is_astray = record.branches.switches > 0 && record.phase < Phase::Steady;
         for fragment in record.layout.fragment_ids() {
-            let steps = (round.0 + fragments - 1 - u64::from(fragment.0)) / fragments;
-            let expected = &self.replay[fragment.index()][steps as usize];
-            let right = node.params(fragment).is_none_or(|params| **params == *expected);
+            let state = match is_astray {
+                true => node.chain().books().marks[fragment.index()].state,
+                false => self.state(record, fragment, round),
+            };
+            let expected = self.replay.get(&state);
+            let right = node.params(fragment).is_none_or(|params| Some(&**params) == expected);
             let right = right || record.holds_flip(station, fragment, node);
             require!(right, "station {station} has the wrong {fragment:?} at round {round}");
         }

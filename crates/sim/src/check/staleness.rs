@@ -10,8 +10,7 @@ const PROMISE: &str = "staleness";
 pub struct Staleness {
     /// The staleness bound and the refusal age, where the settings fix them.
     limits: [Option<u32>; 2],
-    /// For each origin, the rounds that refused one of its updates.
-    refusals: Vec<Vec<u64>>,
+    stations: usize,
     /// A station that has applied a seal since it was last looked at.
     unchecked: Option<StationId>,
 }
@@ -19,7 +18,7 @@ pub struct Staleness {
 impl Staleness {
     pub fn new(scenario: &Scenario) -> Staleness {
         let limits = [scenario.settings.staleness_bound, scenario.settings.refuse_after];
-        Staleness { limits, refusals: vec![Vec::new(); scenario.machines.len()], unchecked: None }
+        Staleness { limits, stations: scenario.machines.len(), unchecked: None }
     }
 }
 
@@ -50,9 +49,6 @@ impl Checker for Staleness {
             // Only its origin knows an update's base, so a liar chooses its own verdicts.
             let right = entry.verdict == due || record.is_liar(id.origin);
             require!(right, "{id} got {:?}, and was due {due:?}", entry.verdict);
-            if let Verdict::Refused { .. } = entry.verdict {
-                self.refusals[id.origin.index()].push(round.0);
-            }
         }
         Ok(())
     }
@@ -63,8 +59,13 @@ impl Checker for Staleness {
             return Ok(());
         }
         let (chain, origins) = (node.chain(), (0..).map(StationId));
-        for (origin, rounds) in origins.zip(&self.refusals) {
-            let refused = rounds.partition_point(|round| *round <= chain.round().0);
+        let mut refusals = vec![0; self.stations];
+        for accepted in record.updates.values() {
+            if let Some((round, Verdict::Refused { .. })) = accepted.fate {
+                refusals[accepted.update.id.origin.index()] += usize::from(round <= chain.round());
+            }
+        }
+        for (origin, refused) in origins.zip(refusals) {
             let shown = chain.books().ledger.account(origin).map_or(0, |account| account.refused);
             require!(
                 shown as usize == refused,

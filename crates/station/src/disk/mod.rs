@@ -118,7 +118,9 @@ impl StateFolder {
                     "Its intact records are kept; an unsealed update in the rest is lost"
                 }
                 File::Council => "The station will rejoin the council as a new member",
-                File::Books | File::Fragment(_) => "It will be fetched again from a neighbour",
+                File::Books | File::Fragment(_) | File::Seals(_) => {
+                    "It will be fetched again from a neighbour"
+                }
             };
             let aside = log.set_aside(&contents.records)?;
             self.damage.push(format!("{}: {damage}. {consequence}", aside.display()));
@@ -136,14 +138,20 @@ impl StateFolder {
         reports: UnboundedSender<DiskEvent>,
     ) -> Result<Disk> {
         let fragments = genesis.settings.layout.fragment_ids().map(File::Fragment);
-        for file in [File::Outbox, File::Council, File::Books].into_iter().chain(fragments) {
+        for file in [File::Outbox, File::Council, File::Books]
+            .into_iter()
+            .chain(File::SEALS)
+            .chain(fragments)
+        {
             if !self.logs.contains_key(&file) {
                 self.read(file)?;
             }
         }
         let mut only = |file| self.logs.remove_entry(&file).into_iter().collect();
         let (outbox, council) = (only(File::Outbox), only(File::Council));
+        let seals = File::SEALS.iter().filter_map(|file| self.logs.remove_entry(file)).collect();
         Ok(Disk {
+            seals: Writer::spawn("seals", seals, None, reports.clone())?,
             outbox: Writer::spawn("outbox", outbox, Some(before_outbox_replace), reports.clone())?,
             council: Writer::spawn("council", council, None, reports.clone())?,
             checkpoint: Writer::spawn("checkpoint", self.logs, None, reports)?,
@@ -159,6 +167,7 @@ impl StateFolder {
 pub(crate) struct Disk {
     outbox: Writer,
     council: Writer,
+    seals: Writer,
     checkpoint: Writer,
     path: PathBuf,
     owner: Digest,
@@ -170,6 +179,7 @@ impl Disk {
         let writer = match write.file {
             File::Outbox => &self.outbox,
             File::Council => &self.council,
+            File::Seals(_) => &self.seals,
             File::Books | File::Fragment(_) => &self.checkpoint,
         };
         writer.submit(ticket, write);
@@ -185,6 +195,7 @@ impl Disk {
 
     /// Waits for every write that has been submitted.
     pub fn close(&mut self) -> Result<()> {
-        self.outbox.close().and(self.council.close()).and(self.checkpoint.close())
+        let logs = self.outbox.close().and(self.council.close()).and(self.seals.close());
+        logs.and(self.checkpoint.close())
     }
 }

@@ -107,6 +107,8 @@ fn applied(round: u64) -> Event {
         state: Digest::default(),
         books: Digest::default(),
         horizon: Round(round),
+        stable: Round(0),
+        term: 1,
         elapsed_ms: 0,
         period_us: 0,
         amendments: Vec::new(),

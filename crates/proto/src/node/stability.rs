@@ -1,0 +1,114 @@
+//! Which seals are *stable*, and what a station does when the run has gone on without its last ones.
+//!
+//! A seal is stable once most of the stations that may relay have it on disk. Until then it rests on the
+//! council's disks. If those are lost, the run goes on from the newest seal that most stations can
+//! show, and any later ones are *abandoned*. Origins keep their updates until then, so none is lost.
+
+use super::Node;
+use crate::replay::Proposal;
+use crate::strain::Route;
+use crate::{Excerpt, Halt, Link, Message, Rejection, Round, SECOND, Seal, StationId};
+
+impl Node {
+    /// Takes the checkpoints forward through the seals that were logged after them.
+    pub(super) fn replay(&mut self, seals: Vec<Proposal>) {
+        for Proposal { seal, sum } in seals {
+            let is_missed = seal.round <= self.chain.round() && self.replica.awaits(seal.round);
+            if is_missed || seal.previous == self.chain.head_digest() {
+                let sum = self.unpack_whole(seal.round, sum);
+                // What does not replay is fetched from a neighbour, like any seal that is missing.
+                _ = sum.and_then(|sum| self.apply(seal, Some(sum), Route::Tree));
+            }
+        }
+        self.seal_log.resume(self.replica.is_whole(&self.chain).then(|| self.chain.round()));
+    }
+
+    /// The newest round as of which the disk holds the books and the whole model.
+    pub(super) fn durable_round(&self) -> Option<Round> {
+        self.seal_log.durable_round(self.checkpoints.durable_round(self.chain.layout()))
+    }
+
+    pub(super) fn advance_saving(&mut self) {
+        // Seals leave the council through its children, so those keep them from the first moment.
+        let seats = &self.chain.books().council;
+        let prompt = self.council.is_none()
+            && self.uplink.parent().is_some_and(|parent| seats.contains(&parent.station));
+        let checkpointed = self.checkpoints.durable_round(self.chain.layout());
+        self.seal_log.advance(self.now, prompt, checkpointed, &mut self.effects);
+        // The log is of no use until every fragment has a checkpoint to start from.
+        if checkpointed.is_none() && self.chain.roster().may_relay(self.me) {
+            self.checkpoints.hurry(self.now, Round(0), self.chain.layout());
+        }
+        if self.epochs.may_checkpoint() {
+            self.checkpoints.advance(self.now, &self.chain, &self.replica, &mut self.effects);
+        }
+    }
+
+    /// On the leader: the newest round that most of the stations that may relay have on disk.
+    ///
+    /// Only a station whose newest seal is of our own term is known to hold the same history as we do.
+    pub(super) fn stable_round(&self, term: u64) -> Round {
+        let (roster, epoch) = (self.chain.roster(), self.chain.books().mandate.epoch());
+        let durable = |id| {
+            let row = self.table.get(id).filter(|row| (row.epoch, row.term) == (epoch, term));
+            row.map_or(Round(0), |row| row.durable)
+        };
+        let mut rounds: Vec<_> = roster.relays().map(durable).collect();
+        rounds.sort_unstable();
+        let most = rounds.get(rounds.len().saturating_sub(1) / 2).copied().unwrap_or_default();
+        most.min(self.chain.round())
+    }
+
+    /// Whether `seal` is a trusted station's, for our next round, and follows another seal than ours.
+    /// If so, either it or our last seals have been abandoned.
+    pub(super) fn note_divergence(&mut self, seal: &Seal) -> bool {
+        let diverges = seal.round == self.chain.round() + 1
+            && seal.previous != self.chain.head_digest()
+            && (self.chain.roster().is_trusted(seal.signer)
+                || self.chain.books().vouchers.contains_key(&seal.signer))
+            && self.chain.check_signature(seal, &*self.keys).is_ok();
+        if diverges {
+            self.diverged.get_or_insert(self.now);
+        }
+        diverges
+    }
+
+    /// A station that has diverged asks for its parent's books until they settle the matter.
+    pub(super) fn ask_for_books(&mut self) {
+        let Some((at, parent)) = self.diverged.as_mut().zip(self.uplink.parent()) else { return };
+        if self.effects.is_due(self.now, *at) {
+            *at = self.now + SECOND;
+            self.effects.send(Link::Out(parent.station), Message::WantBooks);
+        }
+    }
+
+    /// Whether later books can be taken for a continuation of ours.
+    pub(super) fn is_continued_by(&self, theirs: &Excerpt) -> bool {
+        self.diverged.is_none()
+            && theirs.seal.term >= self.chain.term()
+            && theirs.books.ledger.includes(&self.chain.books().ledger)
+    }
+
+    /// Deals with later books of our epoch that do not continue ours. We give up our last seals only when
+    /// most stations have others in their place, for then ours can never become stable.
+    pub(super) fn on_other_history(
+        &mut self,
+        peer: StationId,
+        theirs: Excerpt,
+    ) -> Result<(), Rejection> {
+        let round = self.chain.round();
+        // Seals that are not on our disk yet have not been counted towards anything.
+        let counted = self.durable_round().unwrap_or_default().max(self.chain.stable());
+        let is_later = theirs.seal.term > self.chain.term();
+        if theirs.seal.stable < if is_later { counted } else { round } {
+            self.diverged.get_or_insert(self.now);
+            return Ok(());
+        }
+        let (ours, released) = (&self.chain.books().ledger, self.outbox.released());
+        if released.is_some_and(|id| ours.contains(id) && !theirs.books.ledger.contains(id)) {
+            self.effects.halt(Halt::Fork { round, peer });
+            return Ok(());
+        }
+        self.change_history(Some(peer), theirs, "the run went on without our last seals")
+    }
+}

@@ -1,0 +1,160 @@
+//! Seals that the run has abandoned, and whether it had the right to.
+//!
+//! While the council's own disks hold, no seal may ever be abandoned. Beyond that, and when the operator
+//! founds a new council, only seals that were not stable may be. If so many disks are lost that those
+//! without a stable seal can vouch by themselves, nothing is promised, and the run is not judged further.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use relaywood_proto::{Amendment, Digest, Round, Seal, StationId};
+
+use crate::check::{Checked, Violation};
+use crate::record::{Record, Sealed};
+
+/// Ends a run that has lost more disks than any promise allows for. It is no failure.
+pub(crate) const BEYOND_PROMISES: &str = "beyond the promises";
+
+#[derive(Default)]
+pub(crate) struct Branches {
+    /// Whether more has been lost than the council bears by itself.
+    pub may_abandon: bool,
+    /// Whether anything goes.
+    pub is_unjudged: bool,
+    /// The stations that have gone back to their disks from before the run's start.
+    pub pristine: BTreeSet<StationId>,
+    /// How often the record has changed from one branch to another.
+    pub switches: u32,
+    abandoned: BTreeMap<Digest, Sealed>,
+    /// The seal that each epoch's first one stands for.
+    aliases: BTreeMap<Digest, Digest>,
+    /// The newest seal on each station's disk.
+    pub stored: BTreeMap<StationId, Arc<Seal>>,
+    losses: Vec<Loss>,
+}
+
+/// How things stood just after a disk was lost.
+struct Loss {
+    round: Round,
+    council: Vec<StationId>,
+    held: BTreeMap<StationId, Round>,
+}
+
+impl Record {
+    /// The seals that stations applied, and the run then went on without.
+    pub fn abandoned(&self) -> impl Iterator<Item = &Sealed> {
+        self.branches.abandoned.values()
+    }
+
+    /// The first report of this very seal, whether or not it has been abandoned since.
+    pub(crate) fn find(&self, seal: &Seal) -> Option<&Sealed> {
+        let current = self.sealed(seal.round).filter(|known| *known.seal == *seal);
+        current.or_else(|| self.branches.abandoned.get(&seal.digest()))
+    }
+
+    pub(crate) fn note_loss(&mut self) {
+        let is_ours = |seal: &Seal| {
+            let same =
+                |ours: &Sealed| (ours.seal.previous, ours.seal.sum) == (seal.previous, seal.sum);
+            self.sealed(seal.round).is_some_and(same)
+        };
+        let stored = self.branches.stored.iter().filter(|(_, seal)| is_ours(seal));
+        let held = stored.map(|(id, seal)| (*id, seal.round)).collect();
+        self.branches.losses.push(Loss {
+            round: self.round(),
+            council: self.council.clone(),
+            held,
+        });
+    }
+
+    /// The operator has signed `last` again, as the `start` of an epoch.
+    pub(crate) fn begin_epoch(&mut self, last: Digest, start: &Seal) -> Checked {
+        self.branches.may_abandon = true;
+        self.branches.aliases.insert(start.digest(), last);
+        self.end_at(start.round, last)
+    }
+
+    /// Makes the record end with the seal of `round` that has this digest, which must be known.
+    pub(crate) fn end_at(&mut self, mut round: Round, mut digest: Digest) -> Checked {
+        let mut revived = Vec::new();
+        loop {
+            digest = self.branches.aliases.get(&digest).copied().unwrap_or(digest);
+            if round == Round(0) || self.sealed(round).is_some_and(|s| s.seal.digest() == digest) {
+                break;
+            }
+            let detail = || format!("a seal follows a round {round} that nobody has applied");
+            let sealed = self.branches.abandoned.remove(&digest);
+            let sealed = sealed.ok_or_else(|| Violation::new("same model", detail()))?;
+            (round, digest) = (Round(round.0 - 1), sealed.seal.previous);
+            revived.push(sealed);
+        }
+        if round < self.round() {
+            self.check_abandonment(round + 1)?;
+        } else if revived.is_empty() {
+            return Ok(());
+        }
+        let abandoned = self.seals.split_off(round.0 as usize);
+        self.branches.abandoned.extend(abandoned.into_iter().map(|one| (one.seal.digest(), one)));
+        self.seals.extend(revived.into_iter().rev());
+        self.branches.switches += 1;
+        self.retell();
+        Ok(())
+    }
+
+    fn check_abandonment(&self, first: Round) -> Checked {
+        let fork = |detail| Err(Violation::new("no fork", detail));
+        if !self.branches.may_abandon {
+            return fork(format!("round {first} has two seals"));
+        }
+        if self.branches.is_unjudged
+            || self.seals.last().is_some_and(|last| last.seal.stable < first)
+        {
+            return Ok(());
+        }
+        if self.was_lost(first) {
+            return Err(Violation::new(BEYOND_PROMISES, format!("round {first}")));
+        }
+        fork(format!("round {first} was stable, and has been sealed again"))
+    }
+
+    /// Whether the stations whose disks lacked `round` could ever have vouched by themselves, by the rule
+    /// as the docs give it, or most founders looked as if the run had never started.
+    fn was_lost(&self, round: Round) -> bool {
+        let Some(relays) = &self.relays else { return true };
+        let pristine = self.founders.iter().filter(|id| self.branches.pristine.contains(id));
+        let could_vouch = |Loss { council, held, .. }: &Loss| {
+            let lacks = |id: &&StationId| held.get(id) < Some(&round);
+            let lacking: Vec<_> = relays.iter().filter(lacks).collect();
+            let do_without = |council: &[StationId]| {
+                let others = relays.iter().filter(|id| !council.contains(id)).count();
+                let needed = relays.len().div_ceil(2).min(2 * others / 3).max(others.min(1));
+                lacking.iter().filter(|id| !council.contains(id)).count() >= needed
+            };
+            // An old disk remembers an old council.
+            let councils = self.seals.iter().flat_map(|sealed| &sealed.seal.amendments);
+            let mut councils = councils.filter_map(|amendment| match amendment {
+                Amendment::Council(seats) => Some(seats),
+                _ => None,
+            });
+            2 * lacking.len() > relays.len()
+                && (do_without(council)
+                    || do_without(&self.founders)
+                    || councils.any(|c| do_without(c)))
+        };
+        2 * pristine.count() > self.founders.len()
+            || self.branches.losses.iter().filter(|loss| loss.round >= round).any(could_vouch)
+    }
+
+    /// Works out the updates' fates and the council again.
+    fn retell(&mut self) {
+        self.updates.values_mut().for_each(|accepted| accepted.fate = None);
+        self.council.clone_from(&self.founders);
+        let mut amendments = self.seals.iter().flat_map(|sealed| &sealed.seal.amendments);
+        if !amendments.any(|amendment| matches!(amendment, Amendment::Close { .. })) {
+            self.undrained = None;
+        }
+        for sealed in self.seals.clone() {
+            self.follow(&sealed);
+        }
+    }
+}

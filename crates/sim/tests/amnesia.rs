@@ -1,0 +1,131 @@
+//! A council whose disks are all old or empty, and the stations that know better.
+
+use relaywood_proto::{Halt, MS, Micros, SECOND, StationId};
+use relaywood_sim::{Fault, Harm, Loss, Operator, Scenario, Tally, Target, World};
+
+const STATIONS: u32 = 24;
+const COUNCIL: std::ops::Range<u32> = 0..3;
+const OTHERS: std::ops::Range<u32> = 3..STATIONS;
+const OLD: Loss = Loss::Recent(8 * SECOND);
+const CUT_OFF: Harm = Harm::Partition { inward: true, outward: true };
+
+fn crash(loss: Loss) -> Harm {
+    Harm::Crash { loss, silent: false }
+}
+
+fn fault(from_ms: Micros, until_ms: Micros, ids: std::ops::Range<u32>, harm: Harm) -> Fault {
+    let target = Target::Stations(ids.map(StationId).collect());
+    Fault { at: from_ms * MS, span: (until_ms - from_ms) * MS, target, harm }
+}
+
+fn scenario(faults: Vec<Fault>) -> Scenario {
+    let quiet = Scenario::quiet(STATIONS, 1);
+    let mut scenario = Scenario { faults, calm_at: 45 * SECOND, reckless: true, ..quiet };
+    (scenario.settings.council_size, scenario.settings.round_ms) = (Some(3), Some(250));
+    scenario
+}
+
+/// Runs to the end, where every update that is still on some disk must be in exactly one seal.
+fn finish(mut world: World) -> Tally {
+    let tally = world.run().unwrap();
+    assert_eq!((tally.waited, tally.beyond_promises), (0, 0));
+    tally
+}
+
+/// With several fragments no station's checkpoints are of one round, so the logs of seals must do.
+#[test]
+fn after_a_blackout_the_council_waits_for_the_others_and_takes_up_their_seals() {
+    for (loss, fragments) in [(OLD, 1), (OLD, 7), (Loss::Everything, 1), (Loss::Everything, 7)] {
+        let mut scenario = scenario(vec![
+            fault(20_100, 21_000, COUNCIL, crash(loss)),
+            fault(20_100, 29_000, OTHERS, crash(Loss::Unsynced)),
+        ]);
+        scenario.set_model(28, fragments);
+        assert_eq!(finish(World::new(scenario)).abandoned, 0, "{loss:?}, {fragments} fragments");
+    }
+}
+
+/// The council and a third of the roster, all on old disks, agree with each other.
+#[test]
+fn no_timeout_stands_in_for_the_word_of_most_stations() {
+    let faults = vec![
+        fault(20_100, 21_000, 0..11, crash(OLD)),
+        fault(20_100, 35_000, 11..STATIONS, CUT_OFF),
+    ];
+    assert_eq!(finish(World::new(scenario(faults))).abandoned, 0);
+}
+
+/// A bare majority has a seal, the council included. Another bare majority, with the council's old disks
+/// among them, has never seen it.
+#[test]
+fn the_councils_own_word_does_not_make_up_the_majority() {
+    let faults = vec![
+        fault(14_000, 20_100, 13..STATIONS, CUT_OFF),
+        fault(20_100, 21_000, COUNCIL, crash(OLD)),
+        fault(20_100, 30_000, 3..13, crash(Loss::Unsynced)),
+    ];
+    assert_eq!(finish(World::new(scenario(faults))).abandoned, 0);
+}
+
+fn minority_seals_and_goes_away() -> Vec<Fault> {
+    vec![
+        fault(14_000, 20_100, 0..9, CUT_OFF),
+        fault(20_100, 21_000, COUNCIL, crash(OLD)),
+        fault(20_100, 40_000, 3..9, Harm::Pause),
+    ]
+}
+
+#[test]
+fn updates_in_seals_that_only_a_minority_had_are_sealed_again() {
+    assert!(finish(World::new(scenario(minority_seals_and_goes_away()))).abandoned > 10);
+}
+
+/// Enough updates are settled for the log to be rewritten.
+#[test]
+fn those_updates_outlast_a_restart_of_their_origins() {
+    let mut faults = minority_seals_and_goes_away();
+    faults[2].harm = crash(Loss::Unsynced);
+    let mut scenario = scenario(faults);
+    scenario.settings.round_ms = Some(100);
+    scenario.machines.iter_mut().for_each(|machine| machine.step = 100 * MS);
+    assert!(finish(World::new(scenario)).abandoned > 10);
+}
+
+/// Two members of seven miss the restart, and Raft has told them that the abandoned seals are committed.
+#[test]
+fn a_member_gives_up_a_log_that_the_council_has_gone_on_without() {
+    let mut scenario = scenario(vec![
+        fault(14_000, 20_100, 0..9, CUT_OFF),
+        fault(20_100, 21_000, 0..5, crash(Loss::Recent(6_100 * MS))),
+        fault(20_100, 40_000, 5..9, Harm::Pause),
+    ]);
+    scenario.settings.council_size = Some(7);
+    assert!(finish(World::new(scenario)).abandoned > 10);
+}
+
+#[test]
+fn a_new_epoch_from_a_survivor_that_lacks_the_newest_seals_loses_no_update() {
+    let mut abandoned = 0;
+    for seed in 0..8 {
+        let operator = Some(Operator { refounds: true, ..Operator::default() });
+        let scenario = Scenario { seed, operator, calm_at: 3 * SECOND, ..scenario(Vec::new()) };
+        abandoned += finish(World::new(scenario)).abandoned;
+    }
+    assert!(abandoned > 0);
+}
+
+/// Most disks go back, so the run forks beyond all promises. The others must not hide it.
+#[test]
+fn a_station_that_would_lose_an_update_halts_and_says_so() {
+    let faults = vec![
+        fault(20_100, 21_000, 0..20, crash(OLD)),
+        fault(20_100, 40_000, 20..STATIONS, Harm::Pause),
+    ];
+    let mut world = World::new(scenario(faults));
+    world.stop_judging();
+    world.run_until(60 * SECOND).unwrap();
+    for id in (20..STATIONS).map(StationId) {
+        let halted = world.node(id).unwrap().halted();
+        assert!(matches!(halted, Some(Halt::Fork { .. })), "station {id}: {halted:?}");
+    }
+}

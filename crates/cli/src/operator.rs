@@ -49,7 +49,13 @@ pub enum Command {
         after: Option<Duration>,
     },
     /// Found a new council, when a majority of the old one is gone for good
-    Recover(OperatorFolder),
+    Recover {
+        #[command(flatten)]
+        at: OperatorFolder,
+        /// Go on even if updates that were reported as applied may be lost
+        #[arg(long)]
+        accept_loss: bool,
+    },
 }
 
 #[derive(clap::Args)]
@@ -126,7 +132,7 @@ impl Command {
             }
             Command::Trust { at, name, .. } => set_trust(at.open()?, &name, Trust::Partial),
             Command::Finish { at, after } => finish(at.open()?, after),
-            Command::Recover(at) => recover(at.open()?),
+            Command::Recover { at, accept_loss } => recover(at.open()?, accept_loss),
         }?;
         Ok(ExitCode::SUCCESS)
     }
@@ -287,9 +293,9 @@ fn finish(mut operator: Operator, after: Option<Duration>) -> Result<()> {
     Ok(())
 }
 
-fn recover(mut operator: Operator) -> Result<()> {
+fn recover(mut operator: Operator, accept_loss: bool) -> Result<()> {
     println!("Making sure that the council has no leader.");
-    let recovery = operator.recover()?;
+    let recovery = operator.recover(accept_loss)?;
     let (epoch, round, founder) =
         (recovery.epoch, recovery.round, name_of(&operator, recovery.founder));
     println!(
@@ -297,7 +303,7 @@ fn recover(mut operator: Operator) -> Result<()> {
     );
     if let given_up @ 1.. = recovery.newest_seen.since(round) {
         println!(
-            "{given_up} later rounds were given up: no station that had them was fit to lead."
+            "{given_up} later rounds were abandoned. Their origins will offer those updates again."
         );
     }
     println!("{} stations have been told, and will tell the rest.", recovery.told);

@@ -52,6 +52,7 @@ are from the code of the time. [results.md](results.md) has the latest ones.
 
 **Testing**
 
+- [stable-seals.md](stable-seals.md): old disks on the council, and how long an origin keeps an update
 - [what-the-simulator-found.md](what-the-simulator-found.md) and [removing-rules.md](removing-rules.md)
 - [unseen-scenarios.md](unseen-scenarios.md): random scenarios, what they found, and what still fails
 - [audit.md](audit.md) and [lab-network.md](lab-network.md)

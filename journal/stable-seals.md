@@ -1,0 +1,41 @@
+# Old disks on the council, and stable seals
+
+## The problem
+
+After a blackout, a council of seven came back on disks that were 20 s old, and the other 57 stations came back 8 s later.
+The council waited a second for eight witnesses, heard nothing, and sealed those rounds again. The others later took its
+books, because the round was higher. The run closed normally without 3,766 of 7,657 updates that had been reported as
+applied. The simulator never saw this, because it let only one member at a time lose its disk.
+
+## The options
+
+- **Wait for every station before sealing.** One dead station would stop the run.
+- **Apply a seal only when most stations have it on disk.** No seal would ever be undone, but each round would cross the
+  tree three times before any trainer saw it. Delay is what costs accuracy, so we did not build this.
+- **Apply at once, and let go later.** This is what we chose. It is the *stability* of group communication: a sender keeps
+  a message until it knows that enough others have it. [protocol.md](../docs/protocol.md#stable-seals) has the rules.
+
+Receipts could have waited for stability too. They do not, because that would add seconds to each one for the sake of a rare
+disaster. The price is that an update can get a second receipt.
+
+## What we had wrong at first
+
+- **That checkpoints would do as "on disk".** Each fragment is saved at its own round, so after a blackout only the council's
+  log made a whole model of them. Hence the log of seals, at the price of writing every sum on every trusted station.
+- **That a majority of vouchers was enough.** Two bare majorities can overlap in the council alone.
+- **That a station with abandoned seals should halt.** It holds the updates, so it can offer them again. It halts only if it
+  has let go of one that the run lacks.
+- **That a sum means the same on both branches.** Seeds 650 and 952 sealed a wrong sum, most likely from a station that
+  offered under its abandoned branch's grid. A parcel now carries its terms, and such seeds pass.
+- **That books are a claim worth waiting for.** A station with books and no model held the council up for a minute
+  (seeds 95 and 327). It now claims only what it could hand over.
+
+## What it leads to, and what is left
+
+Asking most trusted stations, and starting a log from the newest seal among them, is the first phase of Paxos without its
+promise. For stations to found a council by themselves, a voucher must also write down that it will count towards no
+earlier term. Until it does, two gaps remain. Vouchers that receive the abandoned seals just after vouching can leave
+neither branch with a majority, and then nothing becomes stable. And a council that forgets twice can reuse a term.
+
+The rules by which a member earns its vote back all stay. They are why no seal at all is abandoned when only one disk is
+lost, and they are the only protection in a run whose trusted stations all sit on the council.

@@ -51,6 +51,7 @@ impl Timetable {
                     Some(BTreeSet::from_iter(list).into_iter().map(|s| *s as usize).collect())
                 }
                 Target::All => Some((0..draws.len()).collect()),
+                Target::Founders => Some(genesis.council.iter().map(|id| id.index()).collect()),
                 Target::Region(at) => Some(pick(usize::MAX, &|draw| draw.region as usize == at)),
                 Target::Random(count) => Some(pick(count, &|_| true)),
                 Target::PartlyTrusted(count) => Some(pick(count, &|draw| draw.partly_trusted)),

@@ -147,7 +147,7 @@ impl Scenario {
             Target::Subtree(share) => {
                 need(share > 0.0 && share < 1.0, "target", target, "a share between 0 and 1")
             }
-            Target::All | Target::MidTree | Target::Leader => Ok(()),
+            Target::All | Target::MidTree | Target::Leader | Target::Founders => Ok(()),
         }
     }
 }

@@ -92,6 +92,8 @@ pub enum Target {
     Subtree(f64),
     /// The council's leader.
     Leader,
+    /// The council that the run was founded with.
+    Founders,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -112,6 +114,7 @@ impl TryFrom<Written> for Target {
         let target = match text.split_once(':') {
             None if text == "all" => Some(Target::All),
             None if text == "mid-tree" => Some(Target::MidTree),
+            None if text == "founders" => Some(Target::Founders),
             None if text == "leader" => Some(Target::Leader),
             Some(("region", number)) => number.parse().ok().map(Target::Region),
             Some(("random", count)) => count.parse().ok().map(Target::Random),
@@ -150,6 +153,7 @@ impl fmt::Display for Target {
             Target::MidTree => write!(f, "mid-tree"),
             Target::Path(count) => write!(f, "path:{count}"),
             Target::Subtree(share) => write!(f, "subtree:{share}"),
+            Target::Founders => write!(f, "founders"),
             Target::Leader => write!(f, "leader"),
         }
     }

@@ -51,3 +51,10 @@ also rises and falls over five sweeps, as the disk's lap beats against the sweep
 The books do grow, by about nine bytes for each restart, because the ledger has a span for each. The run has 8 stations and not 640,
 its fragments have two values each, and memory is not measured. Seats moved eight times, and the council's queues were shorter in the last third, so the
 slow disk may not have had a seat by then.
+
+A second day (`soak --stations 4 --seed 1`), in which no seat moved, was flat too: the council's log held 123,681 bytes in the
+first third and 125,395 in the last.
+
+Both days came before relays kept a log of seals. With that log, `soak --hours 6 --stations 4` **failed**: one of its two
+files went from 45,962 to 53,150 bytes, and the other from 47,595 to 48,134. The spells' means wander between 40,000 and
+57,000, so quarter-hour spells may be too short for files that take turns. A whole day has yet to settle that.

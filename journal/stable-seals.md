@@ -29,6 +29,8 @@ disaster. The price is that an update can get a second receipt.
   offered under its abandoned branch's grid. A parcel now carries its terms, and such seeds pass.
 - **That books are a claim worth waiting for.** A station with books and no model held the council up for a minute
   (seeds 95 and 327). It now claims only what it could hand over.
+- **That seals beyond the logs always mean forgetting.** A recruit that got each new leader's first seal before that leader's
+  next answer deposed one leader after another (seed 71001541). It now asks afresh first.
 
 ## What it leads to, and what is left
 

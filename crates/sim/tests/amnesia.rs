@@ -67,6 +67,16 @@ fn the_councils_own_word_does_not_make_up_the_majority() {
     assert_eq!(finish(World::new(scenario(faults))).abandoned, 0);
 }
 
+/// The founders' first disks say that nobody has started yet, so they elect a leader without the others.
+#[test]
+fn a_leader_that_is_shown_a_newer_seal_stops_and_takes_it_up() {
+    let faults = vec![
+        fault(20_100, 21_000, COUNCIL, crash(Loss::Recent(60 * SECOND))),
+        fault(20_100, 30_000, OTHERS, CUT_OFF),
+    ];
+    assert_eq!(finish(World::new(scenario(faults))).abandoned, 0);
+}
+
 fn minority_seals_and_goes_away() -> Vec<Fault> {
     vec![
         fault(14_000, 20_100, 0..9, CUT_OFF),

@@ -369,8 +369,9 @@ impl Council {
             Some(Finding::Forgotten) if around.durable.min(around.reached) < Some(ours.round) => {
                 inquiry.taking_up = Some(ours.round);
             }
-            // Answers from before we had these seals do not show that the logs lack them.
-            Some(Finding::Forgotten) if inquiry.raised.1 != ours => inquiry.raise(now, ours),
+            // Answers from before we had these seals do not show that the logs lack them. A new leader
+            // may just have made them, so we ask afresh before we raise any term again.
+            Some(Finding::Forgotten) if inquiry.raised.1 != ours => return self.ask_again(now),
             Some(Finding::Forgotten) if around.seats.contains(&self.me) => {
                 // No log of an earlier term reaches this index, so all of them take it as a snapshot.
                 let term = inquiry.raise_to;

@@ -25,7 +25,7 @@ disaster. The price is that an update can get a second receipt.
 - **That a majority of vouchers was enough.** Two bare majorities can overlap in the council alone.
 - **That a station with abandoned seals should halt.** It holds the updates, so it can offer them again. It halts only if it
   has let go of one that the run lacks.
-- **That a sum means the same on both branches.** Seeds 650 and 952 sealed a wrong sum, most likely from a station that
+- **That a sum means the same on both branches.** Seeds 650 and 952 sealed a wrong sum, from a station that
   offered under its abandoned branch's grid. A parcel now carries its terms, and such seeds pass.
 - **That books are a claim worth waiting for.** A station with books and no model held the council up for a minute
   (seeds 95 and 327). It now claims only what it could hand over.

@@ -225,11 +225,19 @@ impl Replica {
             Replica::new(self.layout.clone(), self.norm_bound, vec![None; self.fragments.len()]);
     }
 
+    /// Notes that later states may descend only from the `stable` round, and not from our own last ones.
+    pub fn doubt_beyond(&mut self, stable: Round) {
+        for fragment in self.fragments.iter_mut().flatten().chain(self.aside.values_mut()) {
+            fragment.ancestor.1 = fragment.ancestor.1.min(stable);
+        }
+    }
+
     /// Drops what came of seals that `chain` may not lead to.
     pub fn keep_current(&mut self, chain: &Chain) {
         for (fragment, mark) in self.fragments.iter_mut().zip(&chain.books().marks) {
             fragment.take_if(|one| (one.round, one.digest) != (mark.round, mark.state));
         }
+        self.aside.clear();
         self.recent.clear();
         self.recent_bytes = 0;
     }

@@ -214,6 +214,10 @@ impl Node {
         if !self.is_continued_by(&excerpt) {
             return self.on_other_history(peer, excerpt);
         }
+        // Another leader may have sealed the same updates again, in other rounds.
+        if excerpt.seal.term != self.chain.term() {
+            self.replica.doubt_beyond(self.chain.stable());
+        }
         self.chain = Chain::resume(self.chain.layout().clone(), excerpt.seal, excerpt.books)?;
         (self.applied_at, self.progress_at) = (self.now, self.now);
         self.effects.event(Event::Restored { round: self.chain.round(), from: Some(peer) });

@@ -242,6 +242,9 @@ impl World {
     }
 
     fn carry_out(&mut self, me: StationId, output: Output) -> Checked {
+        if let Some(transcript) = &mut self.transcript {
+            transcript.add_output(self.agenda.now(), me, &output);
+        }
         match output {
             Output::Dial(peer) => self.dial(me, peer),
             Output::HangUp(link) => {

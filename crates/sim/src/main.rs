@@ -1,13 +1,14 @@
 //! Runs ranges of seeds, replays one, and runs a simulated day.
 
 use std::io::Write;
+use std::num::NonZeroUsize;
 use std::ops::Range;
 use std::process::ExitCode;
 use std::time::Instant;
 
-use clap::{Parser, Subcommand};
+use clap::{Args, Parser, Subcommand};
 use relaywood_proto::SECOND;
-use relaywood_sim::{Draw, Scenario, Violation, World, soak, sweep};
+use relaywood_sim::{Draw, Scenario, Violation, World, digests, soak, sweep};
 
 // A seventh of a run's time went to the system's allocator.
 #[global_allocator]
@@ -29,23 +30,48 @@ struct Arguments {
     many_fragments: bool,
 }
 
+#[derive(Args)]
+struct Seeds {
+    /// How many seeds.
+    count: u64,
+    /// The first seed.
+    #[arg(long, default_value_t = 0)]
+    from: u64,
+    /// How many threads. The default is one for each core.
+    #[arg(long)]
+    threads: Option<NonZeroUsize>,
+}
+
+impl Seeds {
+    fn range(&self) -> Range<u64> {
+        self.from..self.from.saturating_add(self.count)
+    }
+
+    fn threads(&self) -> usize {
+        self.threads.or(std::thread::available_parallelism().ok()).map_or(1, usize::from)
+    }
+}
+
 #[derive(Subcommand)]
 enum Command {
     /// Runs a range of seeds, and lists those that break a promise.
     ///
     /// The exit status is 1 if any gives a wrong answer, and 3 if some only stall.
     Run {
-        /// How many seeds.
-        count: u64,
-        /// The first seed.
-        #[arg(long, default_value_t = 0)]
-        from: u64,
-        /// How many threads. The default is one for each core.
-        #[arg(long)]
-        threads: Option<std::num::NonZeroUsize>,
+        #[command(flatten)]
+        seeds: Seeds,
         /// Stop after this many failures.
         #[arg(long, default_value_t = 20)]
         max_failures: usize,
+    },
+    /// Prints one digest of all that a range of seeds send, write and report. A refactoring must leave
+    /// it unchanged.
+    Digest {
+        #[command(flatten)]
+        seeds: Seeds,
+        /// Print each seed's digest too.
+        #[arg(long)]
+        each: bool,
     },
     /// Runs one seed, and prints what happens: seconds, station, happening.
     Replay {
@@ -79,14 +105,10 @@ fn main() -> ExitCode {
         _ => Scenario::draw,
     };
     let violations = match command {
-        Command::Run { count, from, threads, max_failures } => {
-            let threads = threads.or(std::thread::available_parallelism().ok());
-            run(
-                draw,
-                from..from.saturating_add(count),
-                threads.map_or(1, usize::from),
-                max_failures,
-            )
+        Command::Run { seeds, max_failures } => run(draw, &seeds, max_failures),
+        Command::Digest { seeds, each } => {
+            print_digest(draw, &seeds, each);
+            Vec::new()
         }
         Command::Replay { seed, traffic } => {
             replay(draw(seed), traffic).err().into_iter().collect()
@@ -105,9 +127,9 @@ fn main() -> ExitCode {
     }
 }
 
-fn run(draw: Draw, seeds: Range<u64>, threads: usize, max_failures: usize) -> Vec<Violation> {
+fn run(draw: Draw, seeds: &Seeds, max_failures: usize) -> Vec<Violation> {
     let (began, mut violations) = (Instant::now(), Vec::new());
-    let tally = sweep(draw, seeds, threads, |seed, violation| {
+    let tally = sweep(draw, seeds.range(), seeds.threads(), |seed, violation| {
         let kind = if violation.is_stall() { "stall" } else { "wrong answer" };
         println!("seed {seed}: {kind}: {violation}");
         violations.push(violation);
@@ -118,6 +140,17 @@ fn run(draw: Draw, seeds: Range<u64>, threads: usize, max_failures: usize) -> Ve
     println!("{tally:?}");
     println!("{} passed, {wrong} gave wrong answers, {stalls} stalled, in {took:.0?}", tally.runs);
     violations
+}
+
+fn print_digest(draw: Draw, seeds: &Seeds, each: bool) {
+    let mut all = blake3::Hasher::new();
+    for (seed, digest) in digests(draw, seeds.range(), seeds.threads()) {
+        all.update(digest.as_bytes());
+        if each {
+            print(format_args!("seed {seed}: {:.16}", digest.to_hex()));
+        }
+    }
+    print(format_args!("{} seeds: {:.16}", seeds.count, all.finalize().to_hex()));
 }
 
 fn run_soak(scenario: Scenario) -> Result<(), Violation> {

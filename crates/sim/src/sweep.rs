@@ -26,23 +26,33 @@ pub fn sweep(
     threads: usize,
     mut failed: impl FnMut(u64, Violation) -> bool,
 ) -> Tally {
-    let (next, end) = (&AtomicU64::new(seeds.start), seeds.end);
+    let mut total = Tally::default();
+    let add_up = |seed, result| match result {
+        Ok(tally) => {
+            total += tally;
+            true
+        }
+        Err(violation) => failed(seed, violation),
+    };
+    for_each_seed(seeds, threads, |seed| run_seed(draw, seed), add_up);
+    total
+}
+
+/// Calls `work` for each seed, on many threads. `done` takes each result, and says whether to go on.
+pub(crate) fn for_each_seed<T: Send>(
+    seeds: Range<u64>,
+    threads: usize,
+    work: impl Fn(u64) -> T + Sync,
+    mut done: impl FnMut(u64, T) -> bool,
+) {
+    let (next, end, work) = (&AtomicU64::new(seeds.start), seeds.end, &work);
     let (sender, results) = mpsc::channel();
     std::thread::scope(|scope| {
         for sender in vec![sender; threads] {
             let seeds = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
             let mut seeds = seeds.take_while(move |seed| *seed < end);
-            scope
-                .spawn(move || seeds.all(|seed| sender.send((seed, run_seed(draw, seed))).is_ok()));
+            scope.spawn(move || seeds.all(|seed| sender.send((seed, work(seed))).is_ok()));
         }
-        let mut total = Tally::default();
-        for (seed, result) in results {
-            match result.map_err(|violation| failed(seed, violation)) {
-                Ok(tally) => total += tally,
-                Err(true) => {}
-                Err(false) => break,
-            }
-        }
-        total
-    })
+        results.into_iter().all(|(seed, result)| done(seed, result));
+    });
 }

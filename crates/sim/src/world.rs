@@ -9,6 +9,7 @@ use relaywood_proto::{File, Genesis, Micros, Node, Round, StationId, founding_wr
 use crate::agenda::{Action, Agenda};
 use crate::attack::Plot;
 use crate::check::{self, Checked, Checker};
+use crate::digest::Transcript;
 use crate::disk::Disk;
 use crate::host::{Host, Input};
 use crate::network::Network;
@@ -32,6 +33,7 @@ pub struct World {
     pub(crate) damaged: BTreeMap<StationId, Round>,
     pub(crate) has_had_three_voters: bool,
     pub(crate) plot: Plot,
+    pub(crate) transcript: Option<Transcript>,
     watcher: Option<Watcher>,
 }
 
@@ -68,6 +70,7 @@ impl World {
             damaged: BTreeMap::new(),
             has_had_three_voters: genesis.council.len() >= 3,
             plot: Plot::default(),
+            transcript: None,
             watcher: None,
             scenario,
             genesis,

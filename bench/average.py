@@ -24,8 +24,8 @@ import hosts
 WORKERS, VALUES = 8, 10_000_000
 SHAPED_MBIT = np.geomspace(100, 20, WORKERS).round().tolist()
 LOOPBACK_MBIT = 10_000.0
-#: Relaywood's default grid, and two finer ones, against the root mean square of a worker's values.
-GRIDS = {"1": 1.0, "1/8": 1 / 8, "1/64": 1 / 64}
+#: Relaywood's default quantisation step, and two finer ones, against the root mean square of a worker's values.
+QUANT_STEPS = {"1": 1.0, "1/8": 1 / 8, "1/64": 1 / 64}
 RELAYWOOD = Path(__file__).parents[1] / "target/release/examples/average"
 
 
@@ -145,8 +145,8 @@ def main() -> None:
         places = [f"{hosts.add(i, mbit)}:7000={mbit}" for i, mbit in enumerate(SHAPED_MBIT)]
     else:
         places = [f"127.0.0.1:{7000 + rank}={LOOPBACK_MBIT}" for rank in range(WORKERS)]
-    for name, grid in GRIDS.items():
-        ours = [str(grid), *places]
+    for name, quant_step in QUANT_STEPS.items():
+        ours = [str(quant_step), *places]
         measure(f"relaywood, grid {name}", lambda *at, ours=ours: [RELAYWOOD, *at, *ours], args)
     for library, python in {"gloo": sys.executable, "hivemind": args.hivemind}.items():
         if python:

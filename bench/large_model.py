@@ -29,7 +29,7 @@ from relaywood import _native
 LINKS_MBIT = [500.0, 500.0, 500.0, 20.0]
 LEAF = 3
 #: On a grid this fine, four stations' sums are as wide as those of 640 on theirs: 5.4 bits.
-GRID = 0.18
+QUANT_STEP = 0.18
 
 
 def build(layers: int) -> tuple[nn.Module, torch.optim.Optimizer]:
@@ -116,7 +116,7 @@ class Run:
         places = [(f"{hosts.add(i, mbit)}:7000", mbit) for i, mbit in enumerate(LINKS_MBIT)]
         # It only dials out, and so is never given a seat on the council.
         places[LEAF] = (None, LINKS_MBIT[LEAF])
-        folders = _native.found_locally(folder, start, places, 864_000, GRID)
+        folders = _native.found_locally(folder, start, places, 864_000, QUANT_STEP)
         for copy in folder.glob("*/**/start.safetensors"):
             copy.unlink()
             copy.hardlink_to(start)

@@ -62,12 +62,12 @@ class Gatherer:
         """What the station wrote in one life, whether or not that reached its disk."""
         for at_s, event, text in self._history(sorted(life.glob("*.rec")), story):
             if event == "applied":
-                name = self.seals.setdefault(text, f"{story['number']}:{len(story['books'])}")
-                story["books"].append([at_s, event, name])
+                name = self.seals.setdefault(text, f"{story['number']}:{len(story['metadata'])}")
+                story["metadata"].append([at_s, event, name])
                 continue
             fields = json.loads(text)
             if event in ("start", "restored"):
-                story["books"].append([at_s, event, fields.get("round")])
+                story["metadata"].append([at_s, event, fields.get("round")])
             elif event in ("accepted", "recovered"):
                 story[event].append(_update(at_s, fields) + [len(story["lives"])])
             elif event == "offered":
@@ -130,7 +130,11 @@ class Gatherer:
 
 
 def _update(at_s: float, fields: dict) -> list:
-    return [fields["id"], at_s, *(fields[key] for key in ["base", "grid", "checksum", "backlog"])]
+    return [
+        fields["id"],
+        at_s,
+        *(fields[key] for key in ["base", "quant_step", "checksum", "backlog"]),
+    ]
 
 
 def _manifest(fields: dict) -> list[list[str]]:

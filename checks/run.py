@@ -21,7 +21,7 @@ class Update(NamedTuple):
     #: When it was accepted. None if the power went before its origin could say.
     at_s: float | None
     base: int
-    grid: float
+    quant_step: float
     checksum: int
     backlog: int = 0
 
@@ -55,7 +55,7 @@ class Run:
     baseline: dict
     #: One story for each station, in order.
     stories: list[dict] = field(default_factory=list)
-    #: Every different `applied` line. A story's `books` refer to them by place.
+    #: Every different `applied` line. A story's `metadata` refer to them by place.
     lines: list[dict] = field(default_factory=list)
     #: For each machine, the refusals and the accounts that `relaywood ledger` showed there.
     listed: list[dict] = field(default_factory=list)
@@ -68,7 +68,7 @@ class Run:
             parts = json.loads(gzip.decompress(file.read_bytes()))
             place = {name: places.setdefault(t, len(places)) for name, t in parts["seals"].items()}
             for story in parts["stations"]:
-                for line in story.get("books", []):
+                for line in story.get("metadata", []):
                     line[2] = place[line[2]] if line[1] == "applied" else line[2]
                 run.stories.append(defaultdict(list, story))
             run.listed.append(parts["listed"])
@@ -86,7 +86,7 @@ class Run:
             if self.machine_of(story["number"]) not in fault.machines:
                 continue
             notes = [note for life in story["lives"] for note in life["notes"]]
-            timed = [(story[key], 0) for key in ("books", "leading", "parent")]
+            timed = [(story[key], 0) for key in ("metadata", "leading", "parent")]
             for lines, at in [*timed, (notes, 0), (story["accepted"], 1)]:
                 for line in lines:
                     if abs(line[at] - fault.skew_s - fault.begin_s) < abs(fault.skew_s) / 2:

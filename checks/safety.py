@@ -41,8 +41,10 @@ def _went_with_disk(run: Run, update: Update) -> bool:
     How many seconds it may have waited is for the check of delivery to say.
     """
     for fault in run.faults_on(update.station, {"replace"}) if update.at_s else []:
-        books = run.stories[update.station]["books"]
-        passed = sum(e == "applied" and update.at_s < at_s < fault.begin_s for at_s, e, _ in books)
+        metadata = run.stories[update.station]["metadata"]
+        passed = sum(
+            e == "applied" and update.at_s < at_s < fault.begin_s for at_s, e, _ in metadata
+        )
         if update.at_s < fault.begin_s + ONSET_S and passed <= run.plan.refuse_after:
             return True
     return False
@@ -56,7 +58,7 @@ def same_everywhere(run: Run) -> Finding:
     found.require(list(run.seals) == list(range(1, last + 1)), "nobody recorded some rounds")
     for story in run.stories:
         who, head = f"station {story['number']}", 0
-        for _, event, value in story["books"]:
+        for _, event, value in story["metadata"]:
             if event == "applied":
                 before, head = head, run.lines[value]["round"]
                 found.require(head == before + 1, f"{who} applied round {head} after {before}")
@@ -128,7 +130,9 @@ def sums(run: Run) -> Finding:
                 unwitnessed += 1
                 break
             total += offer[0]
-            if offer[1] and all(u.grid == seal["terms"]["scale"]["grid"] for u in updates):
+            if offer[1] and all(
+                u.quant_step == seal["round_params"]["scale"]["quant_step"] for u in updates
+            ):
                 accepted = sum(update.checksum for update in updates) % 2**32
                 found.require(accepted == offer[0], f"{names} changed after acceptance")
         else:
@@ -187,7 +191,7 @@ def refusals_visible(run: Run) -> Finding:
     return found
 
 
-def books_kept(run: Run) -> Finding:
+def metadata_kept(run: Run) -> Finding:
     """The ledger's accounts match the seals, and no station's own record omits an update."""
     found, kinds, sealed = Finding(), defaultdict(Counter), defaultdict(set)
     for name, verdict in run.verdicts.items():
@@ -294,7 +298,7 @@ CHECKS = [
     sums,
     staleness,
     refusals_visible,
-    books_kept,
+    metadata_kept,
     norm_bound,
     identical_models,
     offices,

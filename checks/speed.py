@@ -22,7 +22,7 @@ def _arrivals(run: Run) -> np.ndarray:
     """For each station and round, when the station first had that round or a later one."""
     times = np.full((len(run.stories), max(run.seals) + 1), np.inf)
     for row, story in zip(times, run.stories, strict=True):
-        for at_s, event, value in story["books"]:
+        for at_s, event, value in story["metadata"]:
             number = run.lines[value]["round"] if event == "applied" else value
             if number is not None and number < len(row):
                 row[number] = min(row[number], at_s)
@@ -54,7 +54,7 @@ def delivery(run: Run) -> Finding:
     edges = np.sort([at_s for f in run.faults for at_s in (f.begin_s, f.end_s)])
     away = sorted((f for f in run.faults if f.kind in AWAY), key=lambda f: f.begin_s)
     # Stations start in any order, and one that has not started yet is not live.
-    all_up_s = max(story["books"][0][0] for story in run.stories if story["books"])
+    all_up_s = max(story["metadata"][0][0] for story in run.stories if story["metadata"])
     took, overdue, last = (np.full(len(names), -np.inf) for _ in range(3))
     for machine in range(plan.machines):
         arrived = arrivals[[station.number for station in plan.on(machine)]].max(axis=0)[rounds]
@@ -214,7 +214,7 @@ def acceptance(run: Run) -> Finding:
     """
     found, plan, longest_s = Finding(), run.plan, 0.0
     accepted = [sorted(update[1] for update in story["accepted"]) for story in run.stories]
-    begin_s = max(story["books"][0][0] for story in run.stories if story["books"])
+    begin_s = max(story["metadata"][0][0] for story in run.stories if story["metadata"])
     end_s = max(times[-1] for times in accepted if times)
     # A wild trainer's steps are rightly left out.
     for station in (station for station in plan.stations if not station.wild):

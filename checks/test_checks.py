@@ -56,7 +56,7 @@ def an_update_is_lost(run):
 @caught_by(safety.exactly_once, "9/0/0 was accepted, and lost")
 def an_update_that_was_passed_over_is_blamed_on_a_destroyed_disk(run):
     story = run.stories[run.plan.on(run.faults[-1].machines[0])[0].number]
-    story["books"] += [[2, "applied", 0]] * (run.plan.refuse_after + 1)
+    story["metadata"] += [[2, "applied", 0]] * (run.plan.refuse_after + 1)
     story["accepted"].append(["9/0/0", 1, 1, 1.0, 0, 0])
 
 
@@ -83,18 +83,18 @@ def stations_disagree_about_a_round(run):
 
 @caught_by(safety.same_everywhere, "applied round")
 def a_station_applies_a_round_twice(run):
-    books = run.stories[0]["books"]
-    books.append(books[-1])
+    metadata = run.stories[0]["metadata"]
+    metadata.append(metadata[-1])
 
 
 @caught_by(safety.same_everywhere, "applied round")
 def a_station_skips_a_round(run):
-    del run.stories[0]["books"][-2]
+    del run.stories[0]["metadata"][-2]
 
 
 @caught_by(safety.same_everywhere, "ended at")
 def a_station_stops_short(run):
-    del run.stories[0]["books"][-100:]
+    del run.stories[0]["metadata"][-100:]
 
 
 @caught_by(safety.receipts, "was told")
@@ -152,17 +152,17 @@ def a_station_omits_a_refusal(run):
     run.stories[0]["refusals_listed"] -= 1
 
 
-@caught_by(safety.books_kept, "miscounts")
+@caught_by(safety.metadata_kept, "miscounts")
 def the_ledger_miscounts(run):
     run.ledgers[1][0]["updates"]["full"] += 1
 
 
-@caught_by(safety.books_kept, "other gaps")
+@caught_by(safety.metadata_kept, "other gaps")
 def the_ledger_hides_a_gap(run):
     run.ledgers[0][0]["incarnations"][0]["last_sequence"] += 1
 
 
-@caught_by(safety.books_kept, "own record")
+@caught_by(safety.metadata_kept, "own record")
 def a_record_forgets_an_update(run):
     run.stories[0]["unrecorded"].append(run.stories[0]["accepted"][0][0])
 
@@ -205,21 +205,21 @@ def a_station_crashes_before_it_is_killed(run):
 
 @caught_by(speed.delivery, "overdue")
 def one_station_hears_late(run):
-    for line in run.stories[4]["books"][1:]:
+    for line in run.stories[4]["metadata"][1:]:
         line[0] += 300
 
 
 @caught_by(speed.repair, "no seal")
 def a_bystander_hears_nothing_during_a_fault(run):
     del run.faults[1:]
-    for line in run.stories[4]["books"]:
+    for line in run.stories[4]["metadata"]:
         line[0] += 60 * (line[0] > run.faults[0].begin_s)
 
 
 @caught_by(speed.repair, "no seal")
 def seals_stop_between_faults(run):
     del run.faults[1:]
-    for line in run.stories[4]["books"]:
+    for line in run.stories[4]["metadata"]:
         line[0] += 60 * (line[0] > run.faults[0].end_s + 0.5)
 
 
@@ -236,7 +236,7 @@ def bystanders_slow_down(run):
 @caught_by(speed.sealed_pace, "bystanders had 0.00 of their updates sealed")
 def trainers_step_on_while_nothing_is_sealed(run):
     fault, run.plan = run.faults[0], replace(run.plan, repair_s=0.5)
-    for line in (line for story in run.stories for line in story["books"]):
+    for line in (line for story in run.stories for line in story["metadata"]):
         if fault.begin_s < line[0] < fault.end_s:
             line[0] = fault.end_s
 
@@ -280,7 +280,7 @@ def an_alarm_never_ends(run):
 
 @caught_by(speed.faults_bit, "the cut left no mark")
 def a_cut_lets_seals_through(run):
-    at_s = next(at_s for at_s, event, _ in run.stories[0]["books"] if event == "applied")
+    at_s = next(at_s for at_s, event, _ in run.stories[0]["metadata"] if event == "applied")
     run.faults.append(Fault("the cut", "cut", [0], at_s - 5, at_s + 5))
 
 

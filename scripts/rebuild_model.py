@@ -54,13 +54,13 @@ def read_history(lines):
 
 def sum_of(seal, updates, fragments, length):
     """The round's sum, by the staleness rule. It uses up the updates, so none can count twice."""
-    total, terms = np.zeros(length, np.int64), seal["terms"]
+    total, round_params = np.zeros(length, np.int64), seal["round_params"]
     for name in seal["full"] + [stale["id"] for stale in seal["down_weighted"] + seal["refused"]]:
         update = updates.pop(name, None) or sys.exit(f"{name} was sealed twice, or never accepted")
         age = (seal["round"] - update["base"]) // fragments
-        if age <= terms["refuse_after"]:
-            ratio = min(1.0, terms["staleness_bound"] / max(age, 1))
-            factor = ratio * ratio * (update["grid"] / terms["scale"]["grid"])
+        if age <= round_params["refuse_after"]:
+            ratio = min(1.0, round_params["staleness_bound"] / max(age, 1))
+            factor = ratio * ratio * (update["quant_step"] / round_params["scale"]["quant_step"])
             total += update["values"] if factor == 1 else rescale(update["values"], factor, name)
     return total
 
@@ -74,7 +74,9 @@ def rebuild(folder, updates, seals):
         at, step = places[seal["fragment"]], seal["step"]
         total = sum_of(seal, updates, len(places), len(at))
         if step:
-            gain = f32(step["rate"]) * (f32(seal["terms"]["scale"]["grid"]) / f32(seal["stations"]))
+            gain = f32(step["rate"]) * (
+                f32(seal["round_params"]["scale"]["quant_step"]) / f32(seal["stations"])
+            )
             kept = f32(step["momentum"]) * velocity[at]
             velocity[at] = np.where(abs(kept) < f32(1e-20), f32(0), kept) + gain * total.astype(f32)
             weights[at] -= velocity[at]

@@ -20,7 +20,7 @@ def page():
 def relay_and_children(overview: dict) -> tuple[int, list[int]] | None:
     """A relay that is neither the leader nor the station that is showing the page."""
     spared = (overview["leader"], overview["station"], 15, None)
-    parents = {s["id"]: s["vitals"]["parent"] for s in overview["stations"] if s["vitals"]}
+    parents = {s["id"]: s["metrics"]["parent"] for s in overview["stations"] if s["metrics"]}
     families = {parent: [] for parent in parents.values() if parent not in spared}
     for child, parent in parents.items():
         if parent in families and child != 15:

@@ -117,7 +117,8 @@ impl Cluster {
             keys: Box::new(PlainKeys(me)),
             weights: Some(&[1.0; PARAMETERS]),
         };
-        let node = Node::new(config, &mut |file| disk.get(&file).cloned().unwrap_or_default(), self.now);
+        let node =
+            Node::new(config, &mut |file| disk.get(&file).cloned().unwrap_or_default(), self.now);
         node.halted().is_none().then_some(node)
     }
 
@@ -131,7 +132,7 @@ impl Cluster {
         }
     }
 
-    /// Has every station save its books and fragments.
+    /// Has every station save its metadata and fragments.
     pub fn checkpoint(&mut self) {
         self.nodes.iter_mut().for_each(|node| node.checkpoint(self.now));
         self.settle();
@@ -204,9 +205,9 @@ impl Cluster {
                 write(&mut self.disks[me.index()], records);
                 node.handle_synced(now, ticket);
             }
-            Output::Cut(cut) => {
+            Output::Flush(flush) => {
                 let values = (0..PARAMETERS as i64 / 2).map(|i| ((i + now / MS) % 3 - 1) as i32);
-                node.handle_update(now, cut, node.chain().round(), values.collect());
+                node.handle_update(now, flush, node.chain().round(), values.collect());
             }
             Output::Event(event) => self.check(me, &event),
         }

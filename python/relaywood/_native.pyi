@@ -32,5 +32,5 @@ def found_locally(
     start: Path,
     stations: Sequence[tuple[str | None, float]],
     planned_s: float,
-    grid: float | None,
+    quant_step: float | None,
 ) -> list[Path]: ...

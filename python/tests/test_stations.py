@@ -200,8 +200,8 @@ def test_a_station_that_has_halted_gives_the_trainer_the_remedy(start, tmp_path)
     optimizer.close()
     # These records pass their checksums, and make no sense as a log.
     state = tmp_path / "station-0/state"
-    books = (state / "books").read_bytes()
-    (state / "council").write_bytes(books)
+    metadata = (state / "metadata").read_bytes()
+    (state / "council").write_bytes(metadata)
     with pytest.raises(relaywood.Error, match=r"halted.*`council`.*the build that wrote it"):
         relaywood.Optimizer(*build(), tmp_path / "station-0")
-    assert (state / "council").read_bytes() == books
+    assert (state / "council").read_bytes() == metadata

@@ -190,23 +190,23 @@ impl Found {
 }
 
 fn name_of(operator: &Operator, id: StationId) -> String {
-    operator.books().roster.0[id.index()].name.clone()
+    operator.metadata().roster.0[id.index()].name.clone()
 }
 
 fn roster(mut operator: Operator) -> Result<()> {
     let statuses = operator.statuses()?;
-    let books = operator.books();
+    let metadata = operator.metadata();
     println!(
         "{:>4}  {:<20} {:>6} {:>6}  {:<8} {:<24} now",
         "id", "name", "region", "Mbit", "trust", "address"
     );
-    for (id, station) in books.roster.iter() {
-        let seat = if books.council.contains(&id) { "on the council, " } else { "" };
+    for (id, station) in metadata.roster.iter() {
+        let seat = if metadata.council.contains(&id) { "on the council, " } else { "" };
         let now = match statuses.iter().find(|(asked, _)| *asked == id).map(|(_, answer)| answer) {
             Some(Ok(status)) if status.leading => format!("leading, at round {}", status.round),
             Some(Ok(status)) => format!("{seat}at round {}", status.round),
             Some(Err(error)) => format!("{seat}{error}"),
-            None => match books.ledger.account(id) {
+            None => match metadata.ledger.account(id) {
                 Some(account) => format!("last had an update in round {}", account.last_round),
                 None => "has had no update sealed".to_owned(),
             },
@@ -220,19 +220,19 @@ fn roster(mut operator: Operator) -> Result<()> {
 }
 
 fn add(mut operator: Operator, stations: Vec<Station>) -> Result<()> {
-    operator.order(|operator| {
-        let roster = operator.books().ordered_roster();
+    operator.command(|operator| {
+        let roster = operator.metadata().commanded_roster();
         let new: Vec<_> =
             stations.iter().filter(|s| roster.find(&s.key).is_none()).cloned().collect();
         Ok((!new.is_empty()).then_some(Change::Add(new)))
     })?;
     for station in stations {
-        let roster = operator.books().ordered_roster();
+        let roster = operator.metadata().commanded_roster();
         let id = roster.find(&station.key).context("the station has been removed meanwhile")?;
         // A fresh card never changes a station's trust.
         let entry = Station { trust: roster.0[id.index()].trust, ..station };
         if entry != roster.0[id.index()] {
-            operator.order(|_| Ok(Some(Change::Amend(id, entry))))?;
+            operator.command(|_| Ok(Some(Change::Amend(id, entry))))?;
         }
         println!("{} is station {id}.", name_of(&operator, id));
     }
@@ -241,8 +241,8 @@ fn add(mut operator: Operator, stations: Vec<Station>) -> Result<()> {
 }
 
 fn set_trust(mut operator: Operator, name: &str, trust: Trust) -> Result<()> {
-    operator.order(|operator| {
-        let roster = operator.books().ordered_roster();
+    operator.command(|operator| {
+        let roster = operator.metadata().commanded_roster();
         let found = (0..).map(StationId).zip(roster.0).find(|(_, station)| station.name == name);
         let unknown =
             || Error::Refused(format!("no station is called {name}: see `relaywood roster`"));
@@ -250,10 +250,10 @@ fn set_trust(mut operator: Operator, name: &str, trust: Trust) -> Result<()> {
         Ok((station.trust != trust).then_some(Change::Amend(id, Station { trust, ..station })))
     })?;
     let is_leaving = |operator: &Operator| {
-        operator.books().mandate.leaving.values().any(|station| station.name == name)
+        operator.metadata().admin.leaving.values().any(|station| station.name == name)
     };
     if is_leaving(&operator) {
-        println!("The order is sealed. Waiting for {name} to give up its seat on the council.");
+        println!("The command is sealed. Waiting for {name} to give up its seat on the council.");
     }
     while is_leaving(&operator) {
         std::thread::sleep(Duration::from_millis(250));
@@ -268,13 +268,13 @@ fn set_trust(mut operator: Operator, name: &str, trust: Trust) -> Result<()> {
 }
 
 fn finish(mut operator: Operator, after: Option<Duration>) -> Result<()> {
-    if !operator.books().mandate.closed {
-        operator.order(|operator| {
+    if !operator.metadata().admin.closed {
+        operator.command(|operator| {
             let at_s = operator.elapsed_s() + after.unwrap_or_default().as_secs_f32();
-            Ok((!operator.books().mandate.closed).then_some(Change::Finish { at_s }))
+            Ok((!operator.metadata().admin.closed).then_some(Change::Finish { at_s }))
         })?;
     }
-    if let Some(after) = after.filter(|_| !operator.books().mandate.closed) {
+    if let Some(after) = after.filter(|_| !operator.metadata().admin.closed) {
         println!(
             "Training ends in {}, and then the run closes.",
             humantime::format_duration(after)
@@ -282,14 +282,14 @@ fn finish(mut operator: Operator, after: Option<Duration>) -> Result<()> {
         return Ok(());
     }
     println!("Training has ended. Waiting for the last updates to be sealed.");
-    while !operator.books().mandate.closed {
+    while !operator.metadata().admin.closed {
         std::thread::sleep(Duration::from_millis(250));
         operator.refresh()?;
     }
     println!(
         "The run has closed. `relaywood run` writes model.safetensors in each station's folder."
     );
-    crate::output::undrained_in(&operator.books()).inspect(|warning| println!("{warning}"));
+    crate::output::undrained_in(&operator.metadata()).inspect(|warning| println!("{warning}"));
     Ok(())
 }
 

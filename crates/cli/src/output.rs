@@ -4,7 +4,7 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use relaywood_proto::Books;
+use relaywood_proto::Metadata;
 use tabwriter::TabWriter;
 
 /// `folder` itself, or if it is a lab's, the first of its stations' folders that holds `needed`.
@@ -41,9 +41,9 @@ pub fn undrained_warning<'a>(names: impl Iterator<Item = &'a str>) -> Option<Str
         .then(|| format!("These stations had not drained at the close: {names}. {warning}."))
 }
 
-/// [`undrained_warning`], from a station's books.
-pub fn undrained_in(books: &Books) -> Option<String> {
-    let stations = books.mandate.undrained.iter().filter_map(|id| books.roster.get(*id));
+/// [`undrained_warning`], from a station's metadata.
+pub fn undrained_in(metadata: &Metadata) -> Option<String> {
+    let stations = metadata.admin.undrained.iter().filter_map(|id| metadata.roster.get(*id));
     undrained_warning(stations.map(|station| &*station.name))
 }
 

@@ -165,7 +165,7 @@ fn conclude(
     status: &Status,
     is_interrupted: impl Fn() -> bool,
 ) -> Result<()> {
-    let undrained = station.inspect(|node| crate::output::undrained_in(node.chain().books()))?;
+    let undrained = station.inspect(|node| crate::output::undrained_in(node.chain().metadata()))?;
     let model = folder.conclude(station, is_interrupted)?;
     undrained.inspect(|warning| println!("{warning}"));
     if let waiting @ 1.. = status.node.waiting {

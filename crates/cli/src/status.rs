@@ -141,8 +141,8 @@ fn stations(out: &mut dyn Write, overview: &Overview, all: bool) -> io::Result<(
         left_out = rows.drain(SHOWN_STATIONS.min(rows.len())..).count();
     }
     if !rows.is_empty() {
-        let vitals = "HEARD\tPARENT\tSTEP\tLOSS\tLAG\tSTALENESS\tDELIVERY\tWAITING";
-        writeln!(out, "\nID\tNAME\tREGION\tCONDITION\tREFUSED\t{vitals}")?;
+        let metrics = "HEARD\tPARENT\tSTEP\tLOSS\tLAG\tSTALENESS\tDELIVERY\tWAITING";
+        writeln!(out, "\nID\tNAME\tREGION\tCONDITION\tREFUSED\t{metrics}")?;
     }
     rows.into_iter().try_for_each(|row| station(out, row))?;
     if left_out > 0 {
@@ -154,20 +154,20 @@ fn stations(out: &mut dyn Write, overview: &Overview, all: bool) -> io::Result<(
 fn station(out: &mut dyn Write, row: &Row) -> io::Result<()> {
     let Row { id, name, region, updates, .. } = row;
     write!(out, "{id}\t{name}\t{region}\t{}\t{}\t", words(row.condition), updates.refused)?;
-    let Some((heard_s, vitals)) = row.heard_s.zip(row.vitals) else {
+    let Some((heard_s, metrics)) = row.heard_s.zip(row.metrics) else {
         return writeln!(out, "never{}", "\t-".repeat(7));
     };
     writeln!(
         out,
         "{} ago\t{}\t{}\t{:.4}\t{}\t{}\t{}\t{}",
         duration(heard_s),
-        first_few(vitals.parent.as_slice()),
-        millis(vitals.step_ms),
-        vitals.loss,
-        vitals.lag_rounds,
-        vitals.staleness,
-        millis(vitals.delivery_ms),
-        vitals.waiting
+        first_few(metrics.parent.as_slice()),
+        millis(metrics.step_ms),
+        metrics.loss,
+        metrics.lag_rounds,
+        metrics.staleness,
+        millis(metrics.delivery_ms),
+        metrics.waiting
     )
 }
 

@@ -193,7 +193,7 @@ fn the_roster_changes_while_training_goes_on() {
     site.ok(&format!("trust op {member} partial"));
     assert_eq!(site.roster("partial"), [member]);
 
-    // This station has missed every order.
+    // This station has missed every command.
     site.start("nat");
     site.see_training(&["nat", "late", member]);
     site.fails("recover op", "needs no help");

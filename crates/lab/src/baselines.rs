@@ -72,8 +72,14 @@ impl<'a> Baselines<'a> {
         path.as_ref().and_then(read).unwrap_or_else(|| {
             let (Scenario { model, seed, .. }, Baselines { task, mlp, weights, .. }) =
                 (self.scenario, self);
-            let setup =
-                Setup { task, mlp, weights, batch: model.batch, seed: *seed, rate_hint: model.lr };
+            let setup = Setup {
+                task,
+                mlp,
+                weights,
+                batch: model.batch,
+                seed: *seed,
+                learning_rate: model.lr,
+            };
             let Tuned { accuracy, rate, curve, grid } = run(&setup);
             let outcome = Outcome { accuracy, rate, grid, curve };
             if let (Some(path), Ok(json)) = (&path, serde_json::to_vec(&outcome)) {

@@ -24,8 +24,8 @@ const MOST_REVISION: f32 = 1.0;
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Scale {
     /// The value of the integer 1 in an update.
-    pub grid: f32,
-    /// The longest that one fragment's update may be, per unit of mass.
+    pub quant_step: f32,
+    /// The longest that one fragment's update may be, per unit of weight.
     pub clip: f32,
 }
 
@@ -108,30 +108,30 @@ impl Learner {
         self.gradient_sum.add(gradient);
     }
 
-    /// Whether a gradient has come in since the last cut.
+    /// Whether a gradient has come in since the last flush.
     pub fn has_work(&self) -> bool {
         self.steps > 0
     }
 
-    /// The recent norm of an unclipped update of unit mass. Zero before the first gradient.
+    /// The recent norm of an unclipped update of unit weight. Zero before the first gradient.
     pub fn norm(&self) -> f32 {
         self.norm
     }
 
-    /// Turns the work so far into an update that stands for `mass` sweeps. The norm of the
-    /// integers, times the grid, is at most `cap`.
-    pub fn cut(&mut self, mass: f32, scale: Scale, cap: f32) -> Vec<i32> {
+    /// Turns the work so far into an update that stands for `weight` sweeps. The norm of the
+    /// integers, times the quantisation step, is at most `cap`.
+    pub fn flush(&mut self, weight: f32, scale: Scale, cap: f32) -> Vec<i32> {
         let steps = std::mem::take(&mut self.steps).max(1) as f32;
         let mut sum = self.gradient_sum.take();
-        self.penalise_and_whiten(&mut sum, steps);
+        self.penalise_and_precondition(&mut sum, steps);
         let length = norm(&sum) as f32 / steps;
         if length.is_finite() {
             self.norm += 0.5 * (length - self.norm);
         }
-        let allowed = (scale.clip * mass).min(cap);
-        let weight = mass.min(allowed / length);
-        let mut update = self.round(&sum, weight / steps / scale.grid);
-        let rounded_length = norm(&update) * f64::from(scale.grid);
+        let allowed = (scale.clip * weight).min(cap);
+        let clipped = weight.min(allowed / length);
+        let mut update = self.round(&sum, clipped / steps / scale.quant_step);
+        let rounded_length = norm(&update) * f64::from(scale.quant_step);
         if rounded_length > f64::from(cap) {
             // Rounding towards zero cannot lengthen the vector again.
             let shrink = f64::from(cap) / rounded_length * 0.999;
@@ -140,11 +140,12 @@ impl Learner {
         update
     }
 
-    fn penalise_and_whiten(&self, sum: &mut [f32], steps: f32) {
-        let Some(Look { weights, whitener, step, .. }) = &self.seen else { return };
+    fn penalise_and_precondition(&self, sum: &mut [f32], steps: f32) {
+        let Some(Look { weights, preconditioner, step, .. }) = &self.seen else { return };
         // Faint features need large weights to have the same effect.
-        let strength = whitener.input_energy().map_or(1.0, |energy| (energy / FAINT).min(1.0));
-        for (strip, inputs) in whitener.strips() {
+        let strength =
+            preconditioner.input_energy().map_or(1.0, |energy| (energy / FAINT).min(1.0));
+        for (strip, inputs) in preconditioner.strips() {
             // More features give more ways to overfit. A wider hidden layer gives far fewer.
             let inputs = inputs as f32;
             let counted = if strip.start == 0 {
@@ -158,7 +159,7 @@ impl Learner {
                 pairs.for_each(|(sum, w)| *sum += decay * w);
             }
         }
-        whitener.apply(sum);
+        preconditioner.apply(sum);
     }
 
     /// Turns the sum into integers. What rounding drops goes into the next update.

@@ -10,12 +10,12 @@ mod learner;
 mod look;
 mod matrix;
 mod params;
+mod preconditioner;
 pub mod spread;
 mod strips;
 mod survey;
 pub mod tune;
 mod vector;
-mod whitener;
 
 pub use learner::{Learner, Scale, revision};
 pub use look::{Heard, Outlook};

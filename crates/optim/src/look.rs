@@ -3,8 +3,8 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use crate::preconditioner::Preconditioner;
 use crate::vector::{distance, norm, sum_pairs};
-use crate::whitener::Whitener;
 use crate::{Params, Step, spread};
 
 /// A push that was heard is likely to go on for some rounds, so it counts this many times.
@@ -25,7 +25,7 @@ pub struct Heard<'a> {
     pub sweeps_ahead: u32,
     /// The sum, the station's own offers included.
     pub sum: &'a [i32],
-    /// The grid over the roster's size.
+    /// The quantisation step over the roster's size.
     pub unit: f32,
 }
 
@@ -53,7 +53,7 @@ pub struct Outlook<'a> {
 #[derive(Clone, Debug)]
 pub(crate) struct Look {
     pub weights: Arc<Vec<f32>>,
-    pub whitener: Arc<Whitener>,
+    pub preconditioner: Arc<Preconditioner>,
     pub step: Step,
     velocity: Arc<Vec<f32>>,
     coast: f32,
@@ -91,7 +91,7 @@ impl Look {
         let plain = !held_back && params.trend.is_empty() && outlook.heard.is_empty();
         Look {
             weights: Arc::clone(&params.weights),
-            whitener: Arc::clone(&params.whitener),
+            preconditioner: Arc::clone(&params.preconditioner),
             velocity: Arc::clone(&params.velocity),
             point: (!plain).then(|| out.to_vec()),
             step,
@@ -126,7 +126,7 @@ impl Look {
             }
         }
         (self.weights, self.velocity) = (Arc::clone(&params.weights), Arc::clone(&params.velocity));
-        (self.whitener, self.step) = (Arc::clone(&params.whitener), step);
+        (self.preconditioner, self.step) = (Arc::clone(&params.preconditioner), step);
     }
 
     /// Looking ahead magnifies whatever a message does to the velocity. This keeps the `next` point

@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::preconditioner::Preconditioner;
 use crate::spread;
 use crate::tune::Progress;
 use crate::vector::{flush, sum_pairs};
-use crate::whitener::Whitener;
 
 /// What a seal tells every station to do with the round's mean update. The default does nothing.
 ///
@@ -18,7 +18,7 @@ pub struct Step {
     pub rate: f32,
     /// How much of the velocity survives the round.
     pub momentum: f32,
-    /// How much of the whitening's covariance to replace by this round's. Mostly zero.
+    /// How much of the preconditioning's covariance to replace by this round's. Mostly zero.
     pub refresh: f32,
     /// Stations look this many sweeps beyond where their work will land, which damps oscillation.
     pub foresight: f32,
@@ -47,9 +47,11 @@ impl Step {
 
     /// Whether the step is safe to apply.
     pub fn is_sane(&self) -> bool {
-        let Progress { age, refreshed_at, rate, turnout, usual_turnout } = self.progress;
+        let Progress { age, refreshed_at, rate, participation, usual_participation } =
+            self.progress;
         let own = [self.reach(), self.foresight, self.decay_per_input];
-        let mut amounts = own.into_iter().chain([age, refreshed_at, rate, turnout, usual_turnout]);
+        let mut amounts =
+            own.into_iter().chain([age, refreshed_at, rate, participation, usual_participation]);
         (0.0..1.0).contains(&self.momentum)
             && (0.0..1.0).contains(&self.trend_momentum)
             && (0.0..=1.0).contains(&self.refresh)
@@ -62,7 +64,7 @@ impl Step {
 pub struct Params {
     pub(crate) weights: Arc<Vec<f32>>,
     pub(crate) velocity: Arc<Vec<f32>>,
-    pub(crate) whitener: Arc<Whitener>,
+    pub(crate) preconditioner: Arc<Preconditioner>,
     /// The velocity's recent change, or empty. It only guides the look-ahead, so it is not sealed.
     pub(crate) trend: Vec<f32>,
 }
@@ -83,12 +85,13 @@ impl Params {
     /// [`deal`](crate::deal) gives them. If they do not add up, it is taken as one vector.
     pub fn shaped(weights: Vec<f32>, shapes: &[[usize; 2]]) -> Self {
         let len = weights.len();
-        let whitener = Whitener::new(shapes, len).or_else(|| Whitener::new(&[[len, 1]], len));
-        let whitener = Arc::new(whitener.unwrap_or_default());
+        let preconditioner =
+            Preconditioner::new(shapes, len).or_else(|| Preconditioner::new(&[[len, 1]], len));
+        let preconditioner = Arc::new(preconditioner.unwrap_or_default());
         Self {
             weights: Arc::new(weights),
             velocity: Arc::new(vec![0.0; len]),
-            whitener,
+            preconditioner,
             trend: Vec::new(),
         }
     }
@@ -99,19 +102,25 @@ impl Params {
     }
 
     /// All of the state, for hashing and storage: the weights, the velocity, and two tensors of
-    /// other lengths for the whitening.
+    /// other lengths for the preconditioning.
     pub fn tensors(&self) -> Vec<&[f32]> {
-        vec![&self.weights, &self.velocity, &self.whitener.shapes, &self.whitener.covariances]
+        vec![
+            &self.weights,
+            &self.velocity,
+            &self.preconditioner.shapes,
+            &self.preconditioner.covariances,
+        ]
     }
 
     /// The inverse of [`Self::tensors`], or `None` if the number or the lengths are wrong.
     pub fn from_tensors(tensors: Vec<Vec<f32>>) -> Option<Self> {
         let [weights, velocity, shapes, covariances] = <[Vec<f32>; 4]>::try_from(tensors).ok()?;
-        let whitener = Arc::new(Whitener::restored(shapes, covariances, weights.len())?);
+        let preconditioner =
+            Arc::new(Preconditioner::restored(shapes, covariances, weights.len())?);
         (weights.len() == velocity.len()).then(|| Self {
             weights: weights.into(),
             velocity: velocity.into(),
-            whitener,
+            preconditioner,
             trend: Vec::new(),
         })
     }
@@ -136,10 +145,10 @@ impl Params {
             weights.iter_mut().zip(pairs).for_each(|(new, (w, v))| *new = w - *v);
         });
         let due = step.refresh > 0.0 && sum.len() == velocity.len();
-        let refreshed = due.then(|| self.whitener.refreshed(sum, step.refresh)).flatten();
-        let whitener = refreshed.map_or_else(|| Arc::clone(&self.whitener), Arc::new);
+        let refreshed = due.then(|| self.preconditioner.refreshed(sum, step.refresh)).flatten();
+        let preconditioner = refreshed.map_or_else(|| Arc::clone(&self.preconditioner), Arc::new);
         let trend = self.next_trend(&velocity, step.trend_momentum);
-        Self { weights: Arc::new(weights), velocity: Arc::new(velocity), whitener, trend }
+        Self { weights: Arc::new(weights), velocity: Arc::new(velocity), preconditioner, trend }
     }
 
     fn next_trend(&self, velocity: &[f32], momentum: f32) -> Vec<f32> {

@@ -2,9 +2,9 @@
 
 use std::ops::Range;
 
-/// Fewer rows than this say too little about a layer's inputs to whiten them.
+/// Fewer rows than this say too little about a layer's inputs to precondition them.
 const FEWEST_ROWS: usize = 16;
-/// With many fragments, strips stay this tall so that whitening takes little memory.
+/// With many fragments, strips stay this tall so that preconditioning takes little memory.
 const FEWEST_ROWS_IN_LARGE_MODELS: usize = 256;
 const MANY_FRAGMENTS: usize = 8;
 
@@ -27,7 +27,7 @@ impl Strip {
 /// Each fragment's strips, for a model whose tensors have these `[rows, columns]`.
 ///
 /// Fragments come out about equally long, none empty unless the model is tiny, and each with a
-/// share of as many layers as it can, so that one grid and one clip suit them all. A single
+/// share of as many layers as it can, so that one quantisation step and one clip suit them all. A single
 /// fragment is the flat list itself.
 pub fn deal(shapes: &[[usize; 2]], fragments: usize) -> Vec<Vec<Strip>> {
     let fragments = fragments.max(1);

@@ -18,9 +18,9 @@ const STEP_SHARE: f32 = 0.4;
 pub struct Sample {
     /// The time that a trainer step takes.
     pub step_s: f32,
-    /// The time from cutting an update to hearing its seal.
-    pub loop_s: f32,
-    /// The recent norm of one fragment's update, unclipped, per unit of mass.
+    /// The time from flushing an update to hearing its seal.
+    pub commit_latency_s: f32,
+    /// The recent norm of one fragment's update, unclipped, per unit of weight.
     pub norm: f32,
     /// The recent training loss.
     pub loss: f32,
@@ -76,7 +76,7 @@ impl Column {
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Survey {
     step_s: Column,
-    loop_s: Column,
+    commit_latency_s: Column,
     norm: Column,
     loss: Column,
     rows: Column,
@@ -95,7 +95,7 @@ impl Survey {
         let column = |read| Column::new(trusted, partly_trusted, read);
         Self {
             step_s: column(|sample| sample.step_s),
-            loop_s: column(|sample| sample.loop_s),
+            commit_latency_s: column(|sample| sample.commit_latency_s),
             norm: column(|sample| sample.norm),
             loss: column(|sample| sample.loss),
             rows: column(|sample| sample.rows),
@@ -103,8 +103,8 @@ impl Survey {
     }
 
     /// A quantile, from 0 to 1, of the stations' loop times.
-    pub fn loop_s(&self, quantile: f32) -> f32 {
-        self.loop_s.quantile(quantile)
+    pub fn commit_latency_s(&self, quantile: f32) -> f32 {
+        self.commit_latency_s.quantile(quantile)
     }
 
     /// A quantile, from 0 to 1, of the stations' step times.
@@ -122,8 +122,8 @@ impl Survey {
         (0..16u8).map(|at| self.loss.quantile((f32::from(at) + 0.5) / 16.0)).sum::<f32>() / 16.0
     }
 
-    pub(crate) fn typical_lag_s(&self) -> f32 {
-        self.loop_s.mean_of(identity) + STEP_SHARE * self.step_s.mean_of(identity)
+    pub(crate) fn typical_delay_s(&self) -> f32 {
+        self.commit_latency_s.mean_of(identity) + STEP_SHARE * self.step_s.mean_of(identity)
     }
 
     /// A station sends one update a sweep, or one a step if that takes longer.

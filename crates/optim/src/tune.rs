@@ -10,24 +10,24 @@ use crate::vector::{norm, sum_pairs};
 use crate::{Params, Scale, Step, Survey};
 
 const SHORTEST_SWEEP_S: f32 = 0.1;
-const SWEEPS_PER_LAG: f32 = 8.0;
+const SWEEPS_PER_DELAY: f32 = 8.0;
 /// The speed falls linearly to nearly nothing over this last share of the run.
-const COOLING_SHARE: f32 = 0.5;
+const DECAY_SHARE: f32 = 0.5;
 const COLDEST: f32 = 0.002;
 /// In a long run the speed ends up falling with the root of the age, from this share of the first.
 const LATE_SPEED: f32 = 0.2;
-/// Under this share of the usual turnout the pace falls, by this power, down to the slowest.
-const FULL_TURNOUT: f32 = 0.85;
-const TURNOUT_POWER: f32 = 4.0;
+/// Under this share of the usual participation the pace falls, by this power, down to the slowest.
+const FULL_PARTICIPATION: f32 = 0.85;
+const PARTICIPATION_POWER: f32 = 4.0;
 const SLOWEST_PACE: f32 = 0.02;
-/// A lower turnout becomes the usual one over this many lags, plus the run's age.
+/// A lower participation becomes the usual one over this many lags, plus the run's age.
 const PATIENCE: f32 = 20.0;
-/// Turnout is averaged over a lag, and at least this many sweeps: slow links deliver in lumps.
-const TURNOUT_SWEEPS: f32 = 8.0;
-/// Above this turnout the rate is shared out.
-const CROWDED_TURNOUT: f32 = 1.3;
+/// Participation is averaged over a lag, and at least this many sweeps: slow links deliver in lumps.
+const PARTICIPATION_SWEEPS: f32 = 8.0;
+/// Above this participation the rate is shared out.
+const CROWDED_PARTICIPATION: f32 = 1.3;
 /// The velocity's trend is taken over this many lags, if a lag is more than this many sweeps.
-const TREND_LAGS: f32 = 0.085;
+const TREND_DELAYS: f32 = 0.085;
 const TREND_FROM: f32 = 3.0;
 /// However faint the gradients get, the reach per lag stays within this many times the user's rate.
 const MOST_REACH: f32 = 150.0;
@@ -45,14 +45,14 @@ const DECAY_RATE: f32 = 0.2;
 const DECAY_AGE: f32 = 120.0;
 /// Skewed gradients only cancel if none is shortened, so the clip is far above the usual norm.
 const CLIP_NORMS: f32 = 4.0;
-/// The grid, against the root mean square of a station's update.
-const GRID: f32 = 1.0;
+/// The quantisation step, against the root mean square of a station's update.
+const QUANT_STEP: f32 = 1.0;
 /// A model with more fragments than this is large: its sweep is set by the size of a sum.
 const MANY_FRAGMENTS: u32 = 8;
-/// What a large model's sum is held to, as a variance in grid steps. That takes 5.4 bits.
+/// What a large model's sum is held to, as a variance in quantisation steps. That takes 5.4 bits.
 const SUM_VARIANCE: f32 = 100.0;
 /// On a coarser grid than this, an update carries too little.
-const COARSEST_GRID: f32 = 6.0;
+const COARSEST_QUANT_STEP: f32 = 6.0;
 
 /// The shape of a run. Ages and spans are in lags, and speeds in natural norms per lag.
 struct Recipe {
@@ -69,7 +69,7 @@ struct Recipe {
     foresight_of_memory: f32,
     /// How long the rate takes to make up a shortfall in speed.
     response: f32,
-    /// The weight of new sums in the whitening, per lag.
+    /// The weight of new sums in the preconditioning, per lag.
     refresh: f32,
 }
 
@@ -129,8 +129,8 @@ pub struct Conditions<'a> {
     pub sync_rate: f32,
     /// The rate that suits synchronous Adam, if that is the one that the user knows.
     pub adam_rate: Option<f32>,
-    /// The grid against the root mean square of an update, if the user has chosen it.
-    pub grid: Option<f32>,
+    /// The quantisation step against the root mean square of an update, if the user has chosen it.
+    pub quant_step: Option<f32>,
     /// Set if every round waits for every station. The survey's times are then ignored.
     pub lockstep: Option<Lockstep>,
 }
@@ -144,25 +144,29 @@ impl Conditions<'_> {
         })
     }
 
-    fn lag_sweeps(&self) -> f32 {
-        let lag = self.survey.typical_lag_s() / self.sweep_s + 0.5;
-        if self.lockstep.is_some() { 1.0 } else { lag.max(1.0) }
+    fn delay_sweeps(&self) -> f32 {
+        let delay = self.survey.typical_delay_s() / self.sweep_s + 0.5;
+        if self.lockstep.is_some() { 1.0 } else { delay.max(1.0) }
     }
 
     /// A round's updates, as a share of those that the whole roster would send.
-    fn turnout(&self, updates: u32) -> f32 {
+    fn participation(&self, updates: u32) -> f32 {
         let expected = self.stations as f32 * self.survey.updates_per_sweep(self.sweep_s);
         if self.lockstep.is_some() { 1.0 } else { updates as f32 / expected.max(f32::MIN_POSITIVE) }
     }
 
-    /// The grid, against the root mean square of an update.
-    fn grid(&self) -> f32 {
+    /// The quantisation step, against the root mean square of an update.
+    fn quant_step(&self) -> f32 {
         // Rounding adds a variance of 1/6 to a wide update. One that is mostly zeros and ones has a
         // variance of its mean size, which is 0.8 of its root mean square.
         let each = SUM_VARIANCE / self.stations as f32;
         let steps = if each > 1.0 / 3.0 { (each - 1.0 / 6.0).sqrt() } else { each / 0.8 };
-        let for_links = steps.recip().clamp(GRID, COARSEST_GRID);
-        self.grid.unwrap_or(if self.fragments > MANY_FRAGMENTS { for_links } else { GRID })
+        let for_links = steps.recip().clamp(QUANT_STEP, COARSEST_QUANT_STEP);
+        self.quant_step.unwrap_or(if self.fragments > MANY_FRAGMENTS {
+            for_links
+        } else {
+            QUANT_STEP
+        })
     }
 
     /// The L2 penalty per input. This optimiser gets much further than SGD does in the same time,
@@ -182,41 +186,44 @@ impl Conditions<'_> {
 pub(crate) struct Progress {
     /// The lags trained so far.
     pub age: f32,
-    /// The age at the whitening's last refresh.
+    /// The age at the preconditioning's last refresh.
     pub refreshed_at: f32,
     /// The rate for a round that holds the usual number of updates.
     pub rate: f32,
     /// The updates in recent rounds, as a share of those that the whole roster would send.
-    pub turnout: f32,
-    /// The turnout that the run has grown used to.
-    pub usual_turnout: f32,
+    pub participation: f32,
+    /// The participation that the run has grown used to.
+    pub usual_participation: f32,
 }
 
 impl Progress {
-    /// Notes a round's turnout, and returns the share of the usual pace that is wise.
+    /// Notes a round's participation, and returns the share of the usual pace that is wise.
     ///
     /// The stations that are left when others fall silent pull towards their own data, so the
-    /// model waits for a while. In time it takes the smaller turnout as usual, and goes on. A run
+    /// model waits for a while. In time it takes the smaller participation as usual, and goes on. A run
     /// starts by expecting everyone, as the first to report are the quick and the near.
-    fn take_pace(&mut self, turnout: f32, lag: f32) -> f32 {
+    fn take_pace(&mut self, participation: f32, delay: f32) -> f32 {
         if self.age == 0.0 {
-            (self.turnout, self.usual_turnout) = (turnout, 1.0);
+            (self.participation, self.usual_participation) = (participation, 1.0);
         }
-        self.turnout += (turnout - self.turnout) / lag.max(TURNOUT_SWEEPS);
-        let fading = 1.0 - 1.0 / (lag * (PATIENCE + self.age));
-        self.usual_turnout = (self.usual_turnout * fading).max(self.turnout.min(1.0));
-        let share = self.turnout / (FULL_TURNOUT * self.usual_turnout).max(f32::MIN_POSITIVE);
-        share.powf(TURNOUT_POWER).clamp(SLOWEST_PACE, 1.0)
+        self.participation +=
+            (participation - self.participation) / delay.max(PARTICIPATION_SWEEPS);
+        let fading = 1.0 - 1.0 / (delay * (PATIENCE + self.age));
+        self.usual_participation =
+            (self.usual_participation * fading).max(self.participation.min(1.0));
+        let share = self.participation
+            / (FULL_PARTICIPATION * self.usual_participation).max(f32::MIN_POSITIVE);
+        share.powf(PARTICIPATION_POWER).clamp(SLOWEST_PACE, 1.0)
     }
 
-    /// How much of the whitening to replace now. Refreshes get rarer as the model settles.
-    fn take_refresh(&mut self, per_lag: f32) -> f32 {
+    /// How much of the preconditioning to replace now. Refreshes get rarer as the model settles.
+    fn take_refresh(&mut self, per_delay: f32) -> f32 {
         let (gap, maturity) = (self.age - self.refreshed_at, 1.0 + self.age / 30.0);
         if gap < 0.15 * maturity {
             return 0.0;
         }
         self.refreshed_at = self.age;
-        (gap * (per_lag / maturity).max(1.0 / self.age)).min(1.0)
+        (gap * (per_delay / maturity).max(1.0 / self.age)).min(1.0)
     }
 }
 
@@ -231,10 +238,10 @@ struct Aim {
 
 impl Aim {
     fn new(now: &Conditions, age: f32, pace: f32, natural_norm: f32) -> Self {
-        let (recipe, lag) = (now.recipe(), now.lag_sweeps());
+        let (recipe, delay) = (now.recipe(), now.delay_sweeps());
         let warming = (age / recipe.warm_up).min(1.0);
-        let cooling = ((1.0 - now.elapsed_s / now.planned_s) / COOLING_SHARE).clamp(COLDEST, 1.0);
-        let heat = warming * cooling * pace / lag;
+        let decay = ((1.0 - now.elapsed_s / now.planned_s) / DECAY_SHARE).clamp(COLDEST, 1.0);
+        let heat = warming * decay * pace / delay;
         let maturity = 1.0 + age / recipe.prime;
         let slowing = maturity.powf(-recipe.slowing_power).max(LATE_SPEED / maturity.sqrt());
         let speed = recipe.speed * natural_norm * heat * slowing;
@@ -242,7 +249,7 @@ impl Aim {
             Some(each) => (speed.min(each * (now.fragment_len as f32).sqrt()), each / ADAM_EPSILON),
             None => (speed, MOST_REACH * now.sync_rate * heat),
         };
-        let memory = (lag * recipe.memory * maturity.powf(recipe.memory_power)).clamp(1.0, 1e5);
+        let memory = (delay * recipe.memory * maturity.powf(recipe.memory_power)).clamp(1.0, 1e5);
         Self { speed, most_reach, memory }
     }
 }
@@ -252,7 +259,7 @@ impl Aim {
 pub struct Gathered<'a> {
     /// The sum of its updates.
     pub sum: &'a [i32],
-    /// The grid over the roster's size, so that the mean update is `sum × unit`.
+    /// The quantisation step over the roster's size, so that the mean update is `sum × unit`.
     pub unit: f32,
     /// How many of the updates have full weight.
     pub updates: u32,
@@ -264,24 +271,24 @@ pub struct Gathered<'a> {
 /// that, and a round that would make them faster is braked. So a sharp task, a long lag or a wrong
 /// hint can slow learning, but cannot make it run away.
 pub fn step(now: &Conditions, previous: &Step, params: &Params, round: Gathered) -> Step {
-    let (recipe, lag, mut progress) = (now.recipe(), now.lag_sweeps(), previous.progress);
+    let (recipe, delay, mut progress) = (now.recipe(), now.delay_sweeps(), previous.progress);
     let update = norm(round.sum) as f32 * round.unit;
     if update == 0.0 && progress.age == 0.0 {
         return *previous;
     }
-    let turnout = now.turnout(round.updates);
-    let pace = progress.take_pace(turnout, lag);
-    progress.age += pace / lag;
-    let aim = Aim::new(now, progress.age, pace, params.whitener.natural_norm());
+    let participation = now.participation(round.updates);
+    let pace = progress.take_pace(participation, delay);
+    progress.age += pace / delay;
+    let aim = Aim::new(now, progress.age, pace, params.preconditioner.natural_norm());
 
     let shortfall = (aim.speed / norm(&params.velocity) as f32).min(MOST_SHORTFALL);
     let wanted = match progress.rate {
-        0.0 => aim.speed / update / lag,
-        rate => rate * shortfall.powf((recipe.response * lag).recip().min(1.0)),
+        0.0 => aim.speed / update / delay,
+        rate => rate * shortfall.powf((recipe.response * delay).recip().min(1.0)),
     };
     progress.rate = wanted.min(aim.most_reach / aim.memory);
     // A backlog is many old looks at one place, and must not drown what momentum remembers.
-    let rate = progress.rate * (CROWDED_TURNOUT / progress.turnout).min(1.0);
+    let rate = progress.rate * (CROWDED_PARTICIPATION / progress.participation).min(1.0);
     let (momentum, gain) = (1.0 - 1.0 / aim.memory, rate * round.unit);
     let next_energy = sum_pairs(&params.velocity, round.sum, |v, s| {
         f64::from(momentum * v + gain * s as f32).powi(2)
@@ -292,31 +299,38 @@ pub fn step(now: &Conditions, previous: &Step, params: &Params, round: Gathered)
         rate: rate * brake,
         momentum: momentum * brake,
         refresh: if update > 0.0 { progress.take_refresh(recipe.refresh) } else { 0.0 },
-        foresight: recipe.foresight * lag + recipe.foresight_of_memory * (aim.memory - 1.0),
-        trend_momentum: if lag > TREND_FROM { 1.0 - 1.0 / (1.0 + TREND_LAGS * lag) } else { 0.0 },
+        foresight: recipe.foresight * delay + recipe.foresight_of_memory * (aim.memory - 1.0),
+        trend_momentum: if delay > TREND_FROM {
+            1.0 - 1.0 / (1.0 + TREND_DELAYS * delay)
+        } else {
+            0.0
+        },
         decay_per_input: now.decay_per_input() * (progress.age / DECAY_AGE).min(1.0),
         progress,
     }
 }
 
-/// The grid and the clip: `None` until a norm is reported, and `current` until it is well off.
+/// The quantisation step and the clip: `None` until a norm is reported, and `current` until it is well off.
 pub fn scale(now: &Conditions, current: Option<Scale>) -> Option<Scale> {
     let norm = now.survey.norm(0.75);
     let clip = CLIP_NORMS * norm;
     if norm == 0.0 || current.is_some_and(|scale| (0.6..1.6).contains(&(scale.clip / clip))) {
         return current;
     }
-    Some(Scale { grid: now.grid() * norm / (now.fragment_len.max(1) as f32).sqrt(), clip })
+    Some(Scale {
+        quant_step: now.quant_step() * norm / (now.fragment_len.max(1) as f32).sqrt(),
+        clip,
+    })
 }
 
 /// The longest sweep that costs learning next to nothing.
 pub fn sweep_s(survey: &Survey) -> f32 {
-    ((survey.loop_s(0.5) + survey.step_s(0.5)) / SWEEPS_PER_LAG).max(SHORTEST_SWEEP_S)
+    ((survey.commit_latency_s(0.5) + survey.step_s(0.5)) / SWEEPS_PER_DELAY).max(SHORTEST_SWEEP_S)
 }
 
 /// The default staleness bound, and the age at which updates are refused, in sweeps.
 pub fn staleness_limits(now: &Conditions) -> (u32, u32) {
-    let slowest_s = now.survey.loop_s(0.9) + now.survey.step_s(0.9);
+    let slowest_s = now.survey.commit_latency_s(0.9) + now.survey.step_s(0.9);
     let bound = ((4.0 * slowest_s).max(10.0) / now.sweep_s).clamp(16.0, 1e6) as u32;
     let bound = bound.next_power_of_two();
     (bound, 8 * bound)

@@ -8,7 +8,8 @@ use relaywood_optim::{
 const SHAPES: [[usize; 2]; 2] = [[4, 6], [4, 1]];
 const LEN: usize = 28;
 const STATIONS: u32 = 20;
-const HONEST: Sample = Sample { step_s: 0.1, loop_s: 0.4, norm: 1.0, loss: 1.0, rows: 100.0 };
+const HONEST: Sample =
+    Sample { step_s: 0.1, commit_latency_s: 0.4, norm: 1.0, loss: 1.0, rows: 100.0 };
 
 fn survey(samples: impl IntoIterator<Item = Sample>) -> Survey {
     samples.into_iter().collect()
@@ -25,7 +26,7 @@ fn conditions(survey: &Survey, round: u32) -> Conditions<'_> {
         planned_s: 100.0,
         sync_rate: 0.1,
         adam_rate: None,
-        grid: None,
+        quant_step: None,
         lockstep: None,
     }
 }
@@ -90,15 +91,15 @@ impl Run {
 fn gradients_of_any_sharpness_are_followed_to_the_minimum_despite_delay() {
     for sharpness in [0.1, 1.0, 1e2, 1e4] {
         let (mut run, mut learner) = (Run::new(f32::INFINITY), Learner::new(LEN));
-        let scale = Scale { grid: 1e-4 * sharpness, clip: f32::INFINITY };
+        let scale = Scale { quant_step: 1e-4 * sharpness, clip: f32::INFINITY };
         let mut in_flight = std::collections::VecDeque::from(vec![vec![0; LEN]; 4]);
         run.survey = survey([Sample { rows: 0.0, ..HONEST }; STATIONS as usize]);
         for _ in 0..1000 {
             let mut point = [0.0; LEN];
             learner.look_ahead(&Outlook { step_sweeps: 1.0, ..run.outlook(&[]) }, &mut point);
             learner.add_gradient(&point.map(|weight| sharpness * weight));
-            in_flight.push_back(learner.cut(1.0, scale, f32::INFINITY));
-            run.seal(&in_flight.pop_front().unwrap(), scale.grid, STATIONS);
+            in_flight.push_back(learner.flush(1.0, scale, f32::INFINITY));
+            run.seal(&in_flight.pop_front().unwrap(), scale.quant_step, STATIONS);
         }
         let left = distance(run.params.weights(), &[0.0; LEN]);
         assert!(left < 0.05, "sharpness {sharpness} left {left} of 2.6");
@@ -202,14 +203,14 @@ fn tensors_that_do_not_fit_together_are_refused() {
 
 #[test]
 fn rounding_loses_nothing_in_the_end_and_never_breaks_the_cap() {
-    let (mut learner, scale) = (Learner::new(LEN), Scale { grid: 1.0, clip: f32::INFINITY });
-    let mut cut = |value: f32, cap: f32| {
+    let (mut learner, scale) = (Learner::new(LEN), Scale { quant_step: 1.0, clip: f32::INFINITY });
+    let mut flush = |value: f32, cap: f32| {
         learner.add_gradient(&[value; LEN]);
-        learner.cut(1.0, scale, cap)
+        learner.flush(1.0, scale, cap)
     };
-    let total: i32 = (0..100).map(|_| cut(0.13, f32::INFINITY)[0]).sum();
+    let total: i32 = (0..100).map(|_| flush(0.13, f32::INFINITY)[0]).sum();
     assert_eq!(total, 13);
-    assert!((0..20).all(|_| length(&cut(0.7, 4.0), 1.0) <= 4.0));
+    assert!((0..20).all(|_| length(&flush(0.7, 4.0), 1.0) <= 4.0));
 }
 
 #[test]
@@ -221,7 +222,7 @@ fn a_tenth_of_the_stations_cannot_move_a_setting_by_lying() {
         (step, tune::scale(&now, None), tune::sweep_s(survey), tune::staleness_limits(&now))
     };
     for lie in [1e-30, 1e30, f32::NAN, -1.0] {
-        let liar = Sample { step_s: lie, loop_s: lie, norm: lie, loss: lie, rows: lie };
+        let liar = Sample { step_s: lie, commit_latency_s: lie, norm: lie, loss: lie, rows: lie };
         let mixed = survey([HONEST; 18].into_iter().chain([liar; 2]));
         assert_eq!(settings(&mixed), settings(&survey([HONEST; 20])), "{lie}");
     }

@@ -11,91 +11,62 @@
 //! | `sealer`, `participation` | on the leader: the next seal |
 //! | `table` | each station's latest row, from which the leader picks settings and closes the run |
 //! | `council` | Raft, and how a member returns to it safely |
-//! | `chain`, `replica` | the books and the model, which follow from the seals alone |
-//! | `order` | the operator's changes to the roster, and the run's end |
+//! | `chain`, `replica` | the metadata and the model, which follow from the seals alone |
+//! | `command` | the operator's changes to the roster, and the run's end |
 //! | `plan`, `uplink`, `children`, `links` | the tree: as intended, and as it is |
-//! | `schedule`, `loop_gauge`, `link_gauge`, `strain` | when rounds close, and the delays that decide it |
+//! | `schedule`, `latency_gauge`, `link_gauge`, `congestion` | when rounds close, and the delays that decide it |
 //! | `vector`, `coder`, `manifest` | sums and lists of ids, and how they are packed |
 //! | `guard`, `bound` | budgets, sponsors, offences and quarantine; the norm bound |
 //! | `replay`, `halt` | checking each seal and our own memory; the bad state that stops a station |
-//! | `census` | how every station is doing, for operators |
+//! | `telemetry` | how every station is doing, for operators |
 
-mod bound;
-mod census;
-mod chain;
-mod checkpoint;
-mod children;
-mod coder;
 mod council;
-mod decoding;
-mod effects;
-mod genesis;
 mod guard;
-mod halt;
-mod ids;
 mod io;
-mod layout;
-mod ledger;
-mod link_gauge;
-mod links;
-mod loop_gauge;
-mod manifest;
-mod message;
 mod node;
-mod order;
-mod outbox;
-mod participation;
-mod plan;
+mod origin;
+mod pacing;
 mod relay;
-mod replay;
-mod replica;
-mod roster;
-mod schedule;
-mod seal;
-mod seal_log;
-mod sealer;
-mod steward;
-mod strain;
-mod table;
-mod update;
-mod uplink;
-mod vector;
-mod view;
-mod vouchers;
-mod weighing;
+mod state;
+mod telemetry;
+mod tree;
+mod wire;
 
-pub use census::{
-    Bulletin, CensusMessage, Condition, Curve, Percentiles, Repair, Stopwatch, Timing, Vitals,
-};
-pub use chain::{Books, Chain, Mark};
-pub use checkpoint::{saved_chain, saved_params};
 pub use council::CouncilMessage;
-pub use decoding::Decoder;
-pub use genesis::{Genesis, Lockstep, Relaying, Settings, first_params};
+pub use council::table::Row;
 pub use guard::Sponsors;
-pub use halt::{Corruption, Halt, STATE_VERSION};
-pub use ids::{
+pub use io::{Event, File, Flush, Keys, Link, Output, Rejection, Ticket, Write};
+pub use node::{Flip, Node, NodeConfig, StationStatus, Status, founding_writes};
+pub use origin::view::View;
+pub use pacing::schedule::Schedule;
+pub use state::admin::{
+    AdminCommand, AdminState, Change, CommandError, CommandSignature, SealedMetadata,
+};
+pub use state::certificates::{Certificate, Certificates};
+pub use state::chain::{Chain, Mark, Metadata};
+pub use state::checkpoint::{saved_chain, saved_params};
+pub use state::genesis::{Genesis, Lockstep, Relaying, Settings, first_params};
+pub use state::halt::{Corruption, Halt, STATE_VERSION};
+pub use state::layout::Layout;
+pub use state::ledger::{Account, Ledger, Span};
+pub use state::roster::{Roster, Station, Trust};
+pub use state::seal::{Amendment, Seal};
+pub use state::update::{Entry, RoundParams, Update, Verdict, Weighting};
+pub use telemetry::{
+    Condition, Curve, Percentiles, Repair, RunSummary, StationMetrics, Stopwatch, TelemetryMessage,
+    Timing,
+};
+pub use tree::plan::{Choice, Plan};
+pub use wire::decoding::Decoder;
+pub use wire::ids::{
     Digest, FragmentId, Incarnation, MS, Micros, PublicKey, Round, SECOND, Signature, StationId,
     UpdateId,
 };
-pub use io::{Cut, Event, File, Keys, Link, Output, Rejection, Ticket, Write};
-pub use layout::Layout;
-pub use ledger::{Account, Ledger, Span};
-pub use manifest::PackedManifest;
-pub use message::{EdgeId, Lane, Message, Parcel, Ping, Pulse, Remainder, Report};
-pub use node::{Flip, Node, NodeConfig, Sighting, Status, founding_writes};
-pub use order::{Change, Excerpt, Mandate, Order, OrderError, Warrant};
-pub use plan::{Choice, Plan};
-pub use roster::{Roster, Station, Trust};
-pub use schedule::Schedule;
-pub use seal::{Amendment, Seal};
-pub use table::Row;
-pub use update::{Entry, Terms, Update, Verdict, Weight};
-pub use vector::{Packed, Vector};
-pub use view::View;
-pub use vouchers::{Voucher, Vouchers};
+pub use wire::manifest::PackedManifest;
+pub use wire::message::{EdgeId, Heartbeat, Lane, Message, Parcel, Ping, Remainder, Report};
+pub use wire::vector::{Packed, Vector};
 
-// Digests and images are taken of numbers as they lie in memory.
+// Digests and snapshots are taken of numbers as they lie in memory.
 #[cfg(target_endian = "big")]
 compile_error!("Relaywood needs a little-endian machine");
 

@@ -9,8 +9,8 @@ use bytes::Bytes;
 use common::{LEAF, LEN, SPONSOR as LEADER, genesis, start_node};
 use relaywood_optim::{Params, Sample};
 use relaywood_proto::{
-    Books, Digest, EdgeId, Event, FragmentId, Halt, Lane, Link, MS, Message, Micros, Node, Output,
-    Packed, Remainder, Seal, StationId, Vector,
+    Digest, EdgeId, Event, FragmentId, Halt, Lane, Link, MS, Message, Metadata, Micros, Node,
+    Output, Packed, Remainder, Seal, StationId, Vector,
 };
 
 const NORM_BOUND: f32 = 1.0;
@@ -59,8 +59,8 @@ impl Pair {
             let node = &mut self.nodes[me.index()];
             match output {
                 Output::Write(ticket, _) => node.handle_synced(now, ticket),
-                Output::Cut(cut) => {
-                    node.handle_update(now, cut, node.chain().round(), vec![1; LEN])
+                Output::Flush(flush) => {
+                    node.handle_update(now, flush, node.chain().round(), vec![1; LEN])
                 }
                 Output::Dial(peer) => {
                     node.handle_connected(now, Link::Out(peer));
@@ -97,12 +97,12 @@ impl Pair {
         Params::from_tensors(tensors).unwrap()
     }
 
-    /// An empty seal some rounds on, and its books, which say that the model is now `state`.
-    fn forge(&self, rounds: u64, state: &Params) -> (Arc<Seal>, Books) {
+    /// An empty seal some rounds on, and its metadata, which say that the model is now `state`.
+    fn forge(&self, rounds: u64, state: &Params) -> (Arc<Seal>, Metadata) {
         let chain = self.leaf().chain();
         let (round, state) = (chain.round() + rounds, Digest::of_params(state));
-        let mut books = chain.books().clone();
-        let mark = &mut books.marks[0];
+        let mut metadata = chain.metadata().clone();
+        let mark = &mut metadata.marks[0];
         (mark.round, mark.state, mark.at_rest) = (round, state, true);
         let seal = Seal {
             round,
@@ -111,11 +111,11 @@ impl Pair {
             manifest: relaywood_proto::PackedManifest::pack(&[], |_| None),
             step: None,
             sum: Vector::zeros(LEN).digest(),
-            books: Digest::of(&books),
+            metadata: Digest::of(&metadata),
             amendments: Vec::new(),
             ..Seal::clone(chain.head().unwrap())
         };
-        (Arc::new(seal), books)
+        (Arc::new(seal), metadata)
     }
 
     fn tell_leaf(&mut self, message: Message) {
@@ -128,17 +128,17 @@ impl Pair {
         self.tell_leaf(Message::Sealed { edge: self.edge, sent_at: self.now, seal, remainder });
     }
 
-    fn send_image(&mut self, state: &Params) {
+    fn send_snapshot(&mut self, state: &Params) {
         let bytes = |tensor: &[f32]| Bytes::from_iter(tensor.iter().flat_map(|v| v.to_le_bytes()));
         let tensors = state.tensors().into_iter().map(bytes).collect();
-        self.tell_leaf(Message::Image { edge: self.edge, fragment: FRAGMENT, tensors });
+        self.tell_leaf(Message::Snapshot { edge: self.edge, fragment: FRAGMENT, tensors });
     }
 
     /// Whether the leaf takes `state` as the result of ten rounds that it missed.
-    fn takes_image(mut self, state: &Params) -> bool {
-        let (seal, books) = self.forge(10, state);
-        self.tell_leaf(Message::Books { edge: self.edge, seal, books: Box::new(books) });
-        self.send_image(state);
+    fn takes_snapshot(mut self, state: &Params) -> bool {
+        let (seal, metadata) = self.forge(10, state);
+        self.tell_leaf(Message::Metadata { edge: self.edge, seal, metadata: Box::new(metadata) });
+        self.send_snapshot(state);
         assert_eq!(self.rejected, usize::from(self.weights().is_none()));
         self.weights().is_some()
     }
@@ -154,7 +154,7 @@ fn a_seal_that_does_not_replay_is_rejected_and_the_state_is_kept() {
     let mut pair = Pair::new();
     let (before, round, wrong) = (pair.weights(), pair.leaf().chain().round(), pair.moved_by(1e6));
     pair.send_seal(pair.forge(1, &wrong).0);
-    pair.send_image(&wrong);
+    pair.send_snapshot(&wrong);
     assert_eq!((pair.weights(), pair.rejected), (before, 1));
 
     pair.wait(10_000 * MS);
@@ -174,7 +174,7 @@ fn the_same_bad_seal_a_second_time_halts_the_station() {
         pair.nodes[LEAF.index()].handle_timeout(pair.now);
         pair.drain(LEAF, &mut mail);
         while let Some((link, message)) = mail.pop_front() {
-            if matches!(message, Message::Ping(_) | Message::Pulse(_)) {
+            if matches!(message, Message::Ping(_) | Message::Heartbeat(_)) {
                 pair.nodes[link.peer().index()].handle_message(pair.now, far_end(link), message);
                 pair.drain(link.peer(), &mut mail);
             }
@@ -185,20 +185,20 @@ fn the_same_bad_seal_a_second_time_halts_the_station() {
 }
 
 #[test]
-fn an_image_is_taken_only_if_the_seals_that_it_replaces_could_have_led_to_it() {
+fn a_snapshot_is_taken_only_if_the_seals_that_it_replaces_could_have_led_to_it() {
     // Ten steps move the weights by five norm bounds at most.
     for (distance, is_lawful) in [(4.9, true), (5.1, false), (1e30, false), (f32::NAN, false)] {
         let pair = Pair::new();
         let state = pair.moved_by(distance * NORM_BOUND);
-        assert_eq!(pair.takes_image(&state), is_lawful, "{distance}");
+        assert_eq!(pair.takes_snapshot(&state), is_lawful, "{distance}");
     }
 }
 
 #[test]
-fn an_image_whose_optimiser_state_is_not_finite_is_rejected() {
+fn a_snapshot_whose_optimiser_state_is_not_finite_is_rejected() {
     let pair = Pair::new();
     let mut tensors: Vec<_> =
         pair.moved_by(0.0).tensors().into_iter().map(<[f32]>::to_vec).collect();
     tensors[1][0] = f32::INFINITY;
-    assert!(!pair.takes_image(&Params::from_tensors(tensors).unwrap()));
+    assert!(!pair.takes_snapshot(&Params::from_tensors(tensors).unwrap()));
 }

@@ -6,7 +6,7 @@ use common::{LEAF, LEN, ROUND_MS, SPONSOR, genesis, start_node};
 use relaywood_optim::Sample;
 use relaywood_proto::{
     Condition, EdgeId, Entry, Event, Incarnation, Lane, Link, MS, Message, Micros, Node, Output,
-    Parcel, Ping, Round, Terms, UpdateId, Vector, Verdict,
+    Parcel, Ping, Round, RoundParams, UpdateId, Vector, Verdict,
 };
 
 const EDGE: EdgeId = EdgeId(1);
@@ -17,7 +17,7 @@ struct Bench {
     /// The leaf's updates that have been sealed.
     sealed: Vec<UpdateId>,
     rejected: usize,
-    pulses: usize,
+    heartbeats: usize,
     hang_ups: usize,
 }
 
@@ -28,7 +28,8 @@ fn id(incarnation: u32, sequence: u32) -> UpdateId {
 impl Bench {
     fn new() -> Bench {
         let node = start_node(genesis(), SPONSOR);
-        let mut bench = Bench { node, now: 0, sealed: vec![], rejected: 0, pulses: 0, hang_ups: 0 };
+        let mut bench =
+            Bench { node, now: 0, sealed: vec![], rejected: 0, heartbeats: 0, hang_ups: 0 };
         bench.connect();
         bench.wait(50);
         bench.connect();
@@ -50,10 +51,10 @@ impl Bench {
     fn carry_out(&mut self, output: Output) {
         match output {
             Output::Write(ticket, _) => self.node.handle_synced(self.now, ticket),
-            Output::Cut(cut) => {
-                self.node.handle_update(self.now, cut, self.node.chain().round(), vec![1; LEN]);
+            Output::Flush(flush) => {
+                self.node.handle_update(self.now, flush, self.node.chain().round(), vec![1; LEN]);
             }
-            Output::Send(_, Message::Pulse(_)) => self.pulses += 1,
+            Output::Send(_, Message::Heartbeat(_)) => self.heartbeats += 1,
             Output::Send(link, message) if message.lane() == Lane::Bulk => {
                 self.node.handle_sent(self.now, link);
             }
@@ -80,19 +81,19 @@ impl Bench {
         }
     }
 
-    fn next_round(&self) -> (Round, Terms) {
+    fn next_round(&self) -> (Round, RoundParams) {
         let round = self.node.chain().round() + 2;
-        (round, self.node.chain().terms(round).expect("the round is open"))
+        (round, self.node.chain().round_params(round).expect("the round is open"))
     }
 
-    /// Offers a vector of about this norm, in grid steps, and lets a round pass.
+    /// Offers a vector of about this norm, in quantisation steps, and lets a round pass.
     fn offer(&mut self, id: UpdateId, norm_steps: f64) {
         let sum = Vector(vec![(norm_steps / (LEN as f64).sqrt()) as i32; LEN]);
         self.say(Message::Parcel(Parcel {
             edge: EDGE,
             sent_at: self.now,
             round: self.next_round().0,
-            terms: Some(self.next_round().1),
+            round_params: Some(self.next_round().1),
             manifest: [Entry { id, verdict: Verdict::Full }].into(),
             checksum: sum.checksum(),
             sum: sum.pack(),
@@ -108,8 +109,8 @@ impl Bench {
 #[test]
 fn a_leaf_that_offers_its_cap_in_every_round_gets_one_allowance_a_sweep() {
     let mut bench = Bench::new();
-    let terms = bench.next_round().1;
-    let (cap, allowance) = (terms.cap_steps(2), terms.allowance_steps(LEN));
+    let round_params = bench.next_round().1;
+    let (cap, allowance) = (round_params.cap_steps(2), round_params.allowance_steps(LEN));
     assert!(cap > 10.0 * allowance);
     for sequence in 0..400 {
         // A new connection and a new edge start nothing afresh.
@@ -150,7 +151,7 @@ fn a_leaf_cannot_bloat_the_ledger_but_can_always_close_its_gaps() {
     let mut bench = Bench::new();
     (0..400).for_each(|count| bench.offer(id(count % 7, 2 * count), 10.0));
     let spans =
-        |bench: &Bench| bench.node.chain().books().ledger.account(LEAF).unwrap().spans.len();
+        |bench: &Bench| bench.node.chain().metadata().ledger.account(LEAF).unwrap().spans.len();
     assert!((256..260).contains(&spans(&bench)), "{}", spans(&bench));
 
     bench.offer(id(0, 1), 10.0);
@@ -161,23 +162,23 @@ fn a_leaf_cannot_bloat_the_ledger_but_can_always_close_its_gaps() {
 #[test]
 fn a_leaf_that_floods_is_hung_up_on_and_quarantined() {
     let mut bench = Bench::new();
-    let before = bench.pulses;
+    let before = bench.heartbeats;
     for _ in 0..100 {
         bench.connect();
         (0..1000).for_each(|_| bench.ping());
     }
-    assert!(bench.pulses - before <= 1024 && bench.hang_ups >= 99);
+    assert!(bench.heartbeats - before <= 1024 && bench.hang_ups >= 99);
     bench.wait(3);
     assert!(bench.is_quarantined());
 }
 
 #[test]
-fn a_census_is_not_called_complete_while_the_station_itself_would_seem_silent() {
+fn a_telemetry_is_not_called_complete_while_the_station_itself_would_seem_silent() {
     let mut node = start_node(genesis(), SPONSOR);
     assert!(!node.watch());
     while node.poll_output().is_some() {}
     assert!(node.watch());
-    assert_ne!(node.sighting(SPONSOR).condition, Condition::Silent);
+    assert_ne!(node.station_status(SPONSOR).condition, Condition::Silent);
 }
 
 #[test]
@@ -189,7 +190,7 @@ fn a_leaf_cannot_have_parcel_after_parcel_decoded_for_one_round() {
             edge: EDGE,
             sent_at: bench.now,
             round: bench.next_round().0,
-            terms: Some(bench.next_round().1),
+            round_params: Some(bench.next_round().1),
             manifest: [Entry { id: id(1, sequence), verdict: Verdict::Full }].into(),
             checksum: 1,
             sum: Vector::zeros(LEN).pack(),

@@ -15,9 +15,9 @@ pub fn found_locally(
     start: PathBuf,
     stations: Vec<(Option<String>, f32)>,
     planned_s: f32,
-    grid: Option<f32>,
+    quant_step: Option<f32>,
 ) -> PyResult<Vec<PathBuf>> {
-    py.detach(|| found(&folder, start, stations, planned_s, grid)).map_err(crate::raise)
+    py.detach(|| found(&folder, start, stations, planned_s, quant_step)).map_err(crate::raise)
 }
 
 fn found(
@@ -25,7 +25,7 @@ fn found(
     weights: PathBuf,
     places: Vec<(Option<String>, f32)>,
     planned_s: f32,
-    grid: Option<f32>,
+    quant_step: Option<f32>,
 ) -> Result<Vec<PathBuf>> {
     let (mut homes, mut stations) = (Vec::new(), Vec::new());
     for (region, (address, link_mbit)) in (0..).zip(places) {
@@ -38,8 +38,9 @@ fn found(
     }
     let founding =
         Founding { name: "local".to_owned(), stations, weights, sync_rate: None, planned_s };
-    let operator =
-        Operator::found(&folder.join("operator"), founding, |settings| settings.grid = grid)?;
+    let operator = Operator::found(&folder.join("operator"), founding, |settings| {
+        settings.quant_step = quant_step
+    })?;
     homes.iter().try_for_each(|home| Folder::join(home, &operator.invitation()).map(drop))?;
     Ok(homes)
 }

@@ -182,7 +182,7 @@ impl Station {
         self.station.check_working()?;
         self.trainer.lock().check_len(weights.len())?;
         let parts = self.station.inspect(|node| {
-            let parts = node.chain().books().mandate.closed.then(|| node.all_params())??;
+            let parts = node.chain().metadata().admin.closed.then(|| node.all_params())??;
             Some((node.chain().layout().clone(), parts))
         })?;
         let Some((layout, parts)) = parts else { return Ok(false) };

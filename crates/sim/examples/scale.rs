@@ -1,6 +1,6 @@
 //! A large cluster with no faults: how deep is its tree, how long its manifests, how busy its leader?
 //!
-//! `cargo run --release -p relaywood-sim --example scale -- 10000`. Every station keeps books on every
+//! `cargo run --release -p relaywood-sim --example scale -- 10000`. Every station keeps metadata on every
 //! other, so one process that holds them all needs memory and time in the square of their number.
 
 use std::cell::RefCell;

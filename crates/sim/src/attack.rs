@@ -95,9 +95,10 @@ impl World {
             }
             Attack::Overreach => {
                 let Some(chain) = self.node(me).map(|node| node.chain()) else { return };
-                let Some(terms) = chain.terms(parcel.round) else { return };
+                let Some(round_params) = chain.round_params(parcel.round) else { return };
                 let len = chain.layout().len(chain.layout().fragment_of(parcel.round));
-                let each = 1.1 * terms.cap_steps(chain.roster().size()) / (len as f64).sqrt();
+                let each =
+                    1.1 * round_params.cap_steps(chain.roster().size()) / (len as f64).sqrt();
                 let sum = Vector(vec![each.ceil() as i32; len]);
                 (parcel.checksum, parcel.sum) = (sum.checksum(), sum.pack());
             }

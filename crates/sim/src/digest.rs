@@ -28,7 +28,9 @@ impl Transcript {
             Output::HangUp(link) => self.add((1, named(link))),
             Output::Send(link, message) => self.add((2, named(link), &message.encode()[..])),
             Output::Write(_, write) => self.add((3, write.file, write.replace, &write.records)),
-            Output::Cut(cut) => self.add((4, cut.fragment, cut.mass, cut.backlog, cut.cap)),
+            Output::Flush(flush) => {
+                self.add((4, flush.fragment, flush.weight, flush.backlog, flush.cap))
+            }
             Output::Event(event) => self.add_event(event),
         }
     }

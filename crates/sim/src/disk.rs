@@ -56,10 +56,10 @@ impl Disk {
         Some(ticket)
     }
 
-    /// The newest seal in the books or the log of seals. Their records begin with one.
+    /// The newest seal in the metadata or the log of seals. Their records begin with one.
     pub fn newest_seal(&self) -> Option<Arc<Seal>> {
         let last = |file| postcard::from_bytes::<Seal>(self.durable.get(&file)?.last()?).ok();
-        let seals = File::SEALS.into_iter().chain([File::Books]).filter_map(last);
+        let seals = File::SEALS.into_iter().chain([File::Metadata]).filter_map(last);
         seals.max_by_key(|seal| seal.round).map(Arc::new)
     }
 

@@ -52,10 +52,10 @@ impl Scenario {
 }
 
 impl World {
-    /// Orders training to end this long from now. That restarts it, if it had ended already.
+    /// Commands training to end this long from now. That restarts it, if it had ended already.
     pub fn end_training(&mut self, after: Micros) -> Checked {
         let now_s = self.record.seals.last().map_or(0.0, |sealed| sealed.seal.elapsed_s());
-        self.order(|_| Change::Finish { at_s: now_s + after as f32 / SECOND as f32 })
+        self.command(|_| Change::Finish { at_s: now_s + after as f32 / SECOND as f32 })
     }
 
     /// Once the faults have ended, the run must close by itself. Only a liar calls for the operator.
@@ -64,11 +64,11 @@ impl World {
         self.await_calm(progress::is_over)?;
         self.await_calm(|world| progress::has_drained(world, Micros::MAX))?;
         self.record.phase = Phase::Closing;
-        // An order is lost if the leader changes, so like a real operator this one tries again.
+        // A command is lost if the leader changes, so like a real operator this one tries again.
         for _ in 0..10 {
-            let is_ordered =
-                |(_, node): (_, &Node)| node.chain().books().mandate.finish_at_s.is_some();
-            if self.scenario.liar.is_some() && !self.honest_nodes().any(is_ordered) {
+            let is_commanded =
+                |(_, node): (_, &Node)| node.chain().metadata().admin.finish_at_s.is_some();
+            if self.scenario.liar.is_some() && !self.honest_nodes().any(is_commanded) {
                 self.end_training(0)?;
                 self.run_until(self.now() + 2 * SECOND)?;
             }

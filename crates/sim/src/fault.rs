@@ -61,7 +61,7 @@ pub enum Moment {
     Applying,
     /// It has changed parent.
     Repairing,
-    /// It has taken books from a neighbour, and has no model to go with them.
+    /// It has taken metadata from a neighbour, and has no model to go with them.
     CatchingUp,
     /// It has been elected.
     Elected,

@@ -46,7 +46,7 @@ impl World {
         if !process.node.flip_bit(place, bit) {
             return Ok(());
         }
-        let marks = &process.node.chain().books().marks;
+        let marks = &process.node.chain().metadata().marks;
         let round = match place {
             Flip::Fragment(fragment) => Some(marks[fragment.index()].round),
             _ => None,
@@ -63,7 +63,7 @@ impl World {
     /// Whether a checkpoint would not be taken back by the station that writes it.
     pub(crate) fn is_corrupt(&self, write: &Write) -> bool {
         match write.file {
-            File::Books => saved_chain(&self.genesis, &write.records).is_err(),
+            File::Metadata => saved_chain(&self.genesis, &write.records).is_err(),
             File::Fragment(id) => {
                 !matches!(saved_params(&self.record.layout, id, &write.records), Ok(Some(_)))
             }

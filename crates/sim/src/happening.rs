@@ -4,7 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use relaywood_proto::{
-    Cut, Entry, Event, File, Flip, FragmentId, Link, Message, Micros, Remainder, Round, Seal,
+    Entry, Event, File, Flip, Flush, FragmentId, Link, Message, Micros, Remainder, Round, Seal,
     Verdict,
 };
 
@@ -19,7 +19,7 @@ pub enum Phase {
     Recovery,
     /// It has recovered, and must now run smoothly.
     Steady,
-    /// The operator, if there is one, has ordered the end. The trainers still run.
+    /// The operator, if there is one, has commanded the end. The trainers still run.
     Closing,
     /// The trainers have stopped, and what they left must be sealed.
     Drain,
@@ -38,21 +38,21 @@ pub enum Happening<'a> {
     Flipped(Flip, Option<Round>),
     /// It began to write a checkpoint that does not match its digest.
     SavedCorrupt(File),
-    /// The newest seal in its books or its log of seals, as its disk now has them, if it has a model too.
+    /// The newest seal in its metadata or its log of seals, as its disk now has them, if it has a model too.
     Stored(Option<&'a Arc<Seal>>),
     /// The operator made it the founder of a new council.
     Refounded,
     /// Its node asked for an update, and its trainer had work for one.
     Worked {
         /// What the node asked for.
-        cut: Cut,
+        flush: Flush,
         /// The steps that have ended since the fragment's last update.
         steps: u32,
         /// The length of a round, as the station knows it. If that has just changed, the longer.
         round: Micros,
     },
     /// Its trainer handed over an update's fragment, base and values.
-    Cut(FragmentId, Round, &'a [i32]),
+    Flush(FragmentId, Round, &'a [i32]),
     /// Its node reported something.
     Event(&'a Event),
     /// One of its connections opened, or closed.
@@ -97,11 +97,11 @@ impl Happening<'_> {
 impl fmt::Display for Happening<'_> {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         match self {
-            Happening::Cut(fragment, base, _) => {
+            Happening::Flush(fragment, base, _) => {
                 write!(f, "Cut fragment {} base {base}", fragment.0)
             }
-            Happening::Worked { cut, steps, .. } => {
-                write!(f, "Worked {steps} steps: mass {} backlog {}", cut.mass, cut.backlog)
+            Happening::Worked { flush, steps, .. } => {
+                write!(f, "Worked {steps} steps: weight {} backlog {}", flush.weight, flush.backlog)
             }
             Happening::Event(event) => write_event(f, event),
             Happening::Linked(link, true) => write!(f, "Connected {}", name(*link)),
@@ -165,8 +165,8 @@ fn write_message(f: &mut fmt::Formatter, message: &Message) -> fmt::Result {
                 Remainder::Withheld => write!(f, "withheld"),
             }
         }
-        Message::Books { edge, seal, .. } => write!(f, "Books {edge:?} {}", seal.round),
-        Message::Image { edge, fragment, .. } => write!(f, "Image {edge:?} {fragment:?}"),
+        Message::Metadata { edge, seal, .. } => write!(f, "Metadata {edge:?} {}", seal.round),
+        Message::Snapshot { edge, fragment, .. } => write!(f, "Snapshot {edge:?} {fragment:?}"),
         other => {
             let noise = ["Council(CouncilMessage(", "Raft(RaftMessage ", "Position ", "StationId"];
             let text = noise.iter().fold(format!("{other:?}"), |text, word| text.replace(word, ""));

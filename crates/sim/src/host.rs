@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use rand::Rng;
 use relaywood_proto::{
-    Cut, Event, Halt, Link, Message, Micros, Node, NodeConfig, Output, StationId, Ticket, Write,
+    Event, Flush, Halt, Link, Message, Micros, Node, NodeConfig, Output, StationId, Ticket, Write,
 };
 
 use crate::agenda::Action;
@@ -229,7 +229,7 @@ impl World {
     }
 
     fn drain(&mut self, me: StationId) -> Checked {
-        // Going through hundreds of fragments is dear, so it is done only when the node's books move.
+        // Going through hundreds of fragments is dear, so it is done only when the node's metadata moves.
         let mut inspects = self.record.layout.fragments <= 3;
         while let Some(output) = self.process(me).and_then(|process| process.node.poll_output()) {
             inspects |=
@@ -253,7 +253,7 @@ impl World {
             }
             Output::Send(link, message) => self.send(me, link, message),
             Output::Write(ticket, write) => self.write(me, ticket, write),
-            Output::Cut(cut) => self.cut(me, cut),
+            Output::Flush(flush) => self.flush(me, flush),
             Output::Event(event) => {
                 if let Event::Halted(Halt::Corrupt(_)) = event {
                     self.restart(me);
@@ -263,17 +263,17 @@ impl World {
         }
     }
 
-    fn cut(&mut self, me: StationId, cut: Cut) -> Checked {
+    fn flush(&mut self, me: StationId, flush: Flush) -> Checked {
         let now = self.agenda.now();
         let Some(process) = &mut self.hosts[me.index()].process else { return Ok(()) };
         let period = process.node.status().period;
         let round = period.max(std::mem::replace(&mut process.period, period));
-        let Some((steps, base, values)) = process.trainer.cut(cut, &mut self.dice) else {
+        let Some((steps, base, values)) = process.trainer.flush(flush, &mut self.dice) else {
             return Ok(());
         };
-        process.node.handle_update(process.clock.read(now), cut, base, values.clone());
-        self.witness(me, Happening::Worked { cut, steps, round })?;
-        self.witness(me, Happening::Cut(cut.fragment, base, &values))
+        process.node.handle_update(process.clock.read(now), flush, base, values.clone());
+        self.witness(me, Happening::Worked { flush, steps, round })?;
+        self.witness(me, Happening::Flush(flush.fragment, base, &values))
     }
 
     fn dial(&mut self, me: StationId, peer: StationId) -> Checked {

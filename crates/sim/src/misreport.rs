@@ -17,7 +17,7 @@ impl World {
         for row in &mut report.rows {
             let sample = &mut row.sample;
             sample.step_s *= factor(0);
-            sample.loop_s *= factor(1);
+            sample.commit_latency_s *= factor(1);
             sample.norm *= factor(2);
             sample.loss *= factor(3);
             (row.drained, row.queueing) = (row.drained && forges, u32::MAX);
@@ -73,7 +73,7 @@ impl World {
             edge: *edge,
             sent_at: *sent_at,
             round,
-            terms: chain.terms(round),
+            round_params: chain.round_params(round),
             manifest: manifest.collect(),
             checksum: sum.checksum(),
             sum: sum.pack(),

@@ -2,7 +2,7 @@
 
 use rand::Rng;
 use rand::seq::IteratorRandom;
-use relaywood_proto::{Change, Micros, Order, SECOND, Station, StationId, Trust};
+use relaywood_proto::{AdminCommand, Change, Micros, SECOND, Station, StationId, Trust};
 
 use crate::check::{Checked, Violation, progress};
 use crate::keys::FakeKeys;
@@ -21,7 +21,7 @@ pub struct Operator {
     pub refounds: bool,
     /// Whether the planned time runs out during the storm.
     pub ends_in_storm: bool,
-    /// When an order to finish is given, and how much longer it lets training go on.
+    /// When a command to finish is given, and how much longer it lets training go on.
     pub new_ends: Vec<(Micros, Micros)>,
 }
 
@@ -38,23 +38,25 @@ impl Operator {
 }
 
 impl World {
-    /// Brings the leader an order, if there is a leader and the order makes sense. It may be lost.
-    pub(crate) fn order(&mut self, change: impl Fn(&[Station]) -> Change) -> Checked {
+    /// Brings the leader a command, if there is a leader and the order makes sense. It may be lost.
+    pub(crate) fn command(&mut self, change: impl Fn(&[Station]) -> Change) -> Checked {
         let (now, leaders) = (self.now(), self.resolve(&Target::Leader));
         let Some(&leader) = leaders.first() else { return Ok(()) };
         let Some(process) = self.process(leader).filter(|p| p.paused_until <= now) else {
             return Ok(());
         };
-        let books = process.node.chain().books();
-        if let Ok(order) = Order::sign(change(&books.ordered_roster().0), books, &OPERATOR) {
-            let taken = process.node.handle_order(process.clock.read(now), order);
-            taken.map_err(|error| Violation::new("honest", format!("an order: {error}")))?;
+        let metadata = process.node.chain().metadata();
+        if let Ok(command) =
+            AdminCommand::sign(change(&metadata.commanded_roster().0), metadata, &OPERATOR)
+        {
+            let taken = process.node.handle_command(process.clock.read(now), command);
+            taken.map_err(|error| Violation::new("honest", format!("a command: {error}")))?;
         }
         self.wake(leader)
     }
 
     pub(crate) fn change_trust(&mut self, id: StationId) -> Checked {
-        self.order(|roster| {
+        self.command(|roster| {
             let old = &roster[id.index()];
             let trust = if old.trust == Trust::Full { Trust::Partial } else { Trust::Full };
             Change::Amend(id, Station { trust, ..old.clone() })
@@ -65,12 +67,12 @@ impl World {
     pub(crate) fn remove(&mut self, id: StationId) -> Checked {
         let removed =
             |roster: &[Station]| Station { trust: Trust::Removed, ..roster[id.index()].clone() };
-        self.order(|roster| Change::Amend(id, removed(roster)))
+        self.command(|roster| Change::Amend(id, removed(roster)))
     }
 
     /// Ends training, and waits for the run to close.
     pub(crate) fn finish(&mut self) -> Checked {
-        self.order(|_| Change::Finish { at_s: 0.0 })?;
+        self.command(|_| Change::Finish { at_s: 0.0 })?;
         self.await_calm(progress::has_closed)
     }
 
@@ -100,7 +102,7 @@ impl World {
             .filter(|(_, node)| Some(node.chain().round()) >= stable)
             .filter(|_| 3 * self.nodes().count() >= self.hosts.len() + 3)
             .and_then(|(founder, node)| {
-                let start = node.chain().excerpt()?.refound(founder, &OPERATOR).ok()?;
+                let start = node.chain().sealed_metadata()?.refound(founder, &OPERATOR).ok()?;
                 Some((founder, node.chain().head_digest(), start))
             });
         let Some((founder, last, start)) = start else {
@@ -112,7 +114,7 @@ impl World {
         // The operator visits every relay, the founder first. The rest hear of it from those.
         let relays = self
             .ids()
-            .filter(|id| *id != founder && !is_hidden(*id) && start.books.roster.may_relay(*id));
+            .filter(|id| *id != founder && !is_hidden(*id) && start.metadata.roster.may_relay(*id));
         for id in std::iter::once(founder).chain(relays).collect::<Vec<_>>() {
             let now = self.now();
             let Some(process) = self.process(id) else { continue };

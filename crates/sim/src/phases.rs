@@ -30,17 +30,17 @@ impl World {
     }
 
     /// Whether only the operator may go on. Either every station that may relay sits on the council, so
-    /// that nobody is left to say what its disks have lost, or an order has been abandoned, and the
+    /// that nobody is left to say what its disks have lost, or a command has been abandoned, and the
     /// stations that carried it out wait for it to be given again.
     fn must_wait(&self) -> bool {
         let is_down = self.nodes().all(|(_, node)| !node.status().leading);
         let has_witness = |node: &Node| {
-            node.chain().roster().relays().any(|id| !node.chain().books().council.contains(&id))
+            node.chain().roster().relays().any(|id| !node.chain().metadata().council.contains(&id))
         };
         let is_alone = is_down && self.nodes().any(|(_, node)| !has_witness(node));
         let mut abandoned = self.record.abandoned().flat_map(|sealed| &sealed.seal.amendments);
         self.record.branches.may_abandon && is_alone
-            || abandoned.any(|amendment| matches!(amendment, Amendment::Order(_)))
+            || abandoned.any(|amendment| matches!(amendment, Amendment::AdminCommand(_)))
     }
 
     fn run_phases(&mut self) -> Result<Tally, Violation> {

@@ -121,7 +121,11 @@ impl Record {
 
     /// Whether a station holds the very state that a bit flipped in. It must not get a round further.
     pub(crate) fn holds_flip(&self, id: StationId, fragment: FragmentId, node: &Node) -> bool {
-        self.flipped.contains(&(id, fragment, node.chain().books().marks[fragment.index()].round))
+        self.flipped.contains(&(
+            id,
+            fragment,
+            node.chain().metadata().marks[fragment.index()].round,
+        ))
     }
 
     pub(crate) fn has_sat(&self, id: StationId) -> bool {
@@ -201,10 +205,10 @@ impl Record {
                     self.tally.given_up += undrained.len() as u64;
                 }
                 Amendment::Council(_) => self.tally.council_changes += 1,
-                Amendment::Order(_) => {
-                    (self.tally.orders, self.relays) = (self.tally.orders + 1, None)
+                Amendment::AdminCommand(_) => {
+                    (self.tally.commands, self.relays) = (self.tally.commands + 1, None)
                 }
-                Amendment::Bench(_) => self.tally.benchings += 1,
+                Amendment::Demote(_) => self.tally.demotions += 1,
                 _ => {}
             }
         }
@@ -274,12 +278,12 @@ pub struct Tally {
     pub elections: u64,
     /// Changes to the council's seats.
     pub council_changes: u64,
-    /// Relays benched.
-    pub benchings: u64,
-    /// Times that a station took a neighbour's books instead of following the seals.
+    /// Relays demoted.
+    pub demotions: u64,
+    /// Times that a station took a neighbour's metadata instead of following the seals.
     pub catch_ups: u64,
-    /// The operator's orders that were carried out.
-    pub orders: u64,
+    /// The operator's commands that were carried out.
+    pub commands: u64,
     /// New councils that the operator founded.
     pub refoundings: u64,
     /// Seals that were abandoned before they were stable.
@@ -305,9 +309,9 @@ impl AddAssign for Tally {
         self.flips_reported += other.flips_reported;
         self.elections += other.elections;
         self.council_changes += other.council_changes;
-        self.benchings += other.benchings;
+        self.demotions += other.demotions;
         self.catch_ups += other.catch_ups;
-        self.orders += other.orders;
+        self.commands += other.commands;
         self.refoundings += other.refoundings;
         self.abandoned += other.abandoned;
         self.waited += other.waited;

@@ -225,8 +225,8 @@ impl Scenario {
         let present = |id: StationId| self.machines[id.index()].joins_at == 0;
         let operator = self.operator.as_ref().map(|_| OPERATOR.public());
         // Greedy trainers make the very attack that scrutiny catches, to test the bound behind it.
-        let scrutiny = !self.greedy;
-        let settings = Settings { operator, scrutiny, ..self.settings.clone() };
+        let poisoning_detector = !self.greedy;
+        let settings = Settings { operator, poisoning_detector, ..self.settings.clone() };
         let roster = roster(&self.machines);
         Genesis::new(format!("seed {}", self.seed), settings, roster, &self.weights(), present)
     }

@@ -106,7 +106,8 @@ impl Sizes {
         self.note(place, Gauge::UpdatesWithoutAVerdict, node.status().waiting as usize);
         self.note(place, Gauge::OpenRounds, chain.horizon().since(chain.round()) as usize);
         // The ledger has one span for each start, and is meant to.
-        let spans = chain.books().ledger.account(place.0).map_or(&[][..], |account| &account.spans);
+        let spans =
+            chain.metadata().ledger.account(place.0).map_or(&[][..], |account| &account.spans);
         let starts: BTreeMap<_, _> = spans.iter().map(|span| (span.incarnation, ())).collect();
         self.note(place, Gauge::GapsInTheLedger, spans.len() - starts.len());
     }

@@ -2,7 +2,7 @@
 
 use rand::Rng;
 use relaywood_optim::Sample;
-use relaywood_proto::{Cut, Layout, Micros, Node, Round, SECOND};
+use relaywood_proto::{Flush, Layout, Micros, Node, Round, SECOND};
 
 use crate::Dice;
 
@@ -11,7 +11,7 @@ use crate::Dice;
 struct Work {
     /// Of the step under way.
     running: Option<Round>,
-    /// The oldest among the steps that have ended since the last cut.
+    /// The oldest among the steps that have ended since the last flush.
     done: Option<Round>,
     /// How many those steps are.
     steps: u32,
@@ -44,25 +44,31 @@ impl Trainer {
     }
 
     /// The steps in an update, its base and its values, if there is work for one.
-    pub fn cut(&mut self, cut: Cut, dice: &mut Dice) -> Option<(u32, Round, Vec<i32>)> {
-        let base = self.work[cut.fragment.index()].done.take()?;
-        let steps = std::mem::take(&mut self.work[cut.fragment.index()].steps);
-        let len = self.layout.len(cut.fragment);
+    pub fn flush(&mut self, flush: Flush, dice: &mut Dice) -> Option<(u32, Round, Vec<i32>)> {
+        let base = self.work[flush.fragment.index()].done.take()?;
+        let steps = std::mem::take(&mut self.work[flush.fragment.index()].steps);
+        let len = self.layout.len(flush.fragment);
         let longest = if self.greedy {
-            cut.cap.min(100.0 * cut.scale.clip)
+            flush.cap.min(100.0 * flush.scale.clip)
         } else {
-            cut.cap.min(cut.scale.clip)
+            flush.cap.min(flush.scale.clip)
         };
-        let most = (0.999 * longest / cut.scale.grid / (len as f32).sqrt()) as i32;
+        let most = (0.999 * longest / flush.scale.quant_step / (len as f32).sqrt()) as i32;
         let value = |_| if self.greedy { most } else { dice.random_range(-most..=most) };
         Some((steps, base, (0..len).map(value).collect()))
     }
 }
 
-/// What a trainer reports at true time `now`. The norm swells and fades, so that the grid changes
+/// What a trainer reports at true time `now`. The norm swells and fades, so that the quantisation step changes
 /// under updates that are waiting.
 pub(crate) fn sample(now: Micros, step: Micros) -> Sample {
     let octaves = ((now / (5 * SECOND)) % 8 - 4).abs() - 2;
     let norm = (octaves as f32).exp2();
-    Sample { step_s: step as f32 / SECOND as f32, loop_s: 0.0, norm, loss: 1.0, rows: 0.0 }
+    Sample {
+        step_s: step as f32 / SECOND as f32,
+        commit_latency_s: 0.0,
+        norm,
+        loss: 1.0,
+        rows: 0.0,
+    }
 }

@@ -131,7 +131,7 @@ fn a_lone_voter_that_loses_its_trust_hands_over() {
 }
 
 #[test]
-fn an_order_leaves_three_voters_while_there_is_a_successor() {
+fn a_command_leaves_three_voters_while_there_is_a_successor() {
     let mut world = World::new(demoting(2, 6, 3));
     for at_ms in (4_000..10_000).step_by(10) {
         world.run_until(at_ms * MS).unwrap();
@@ -214,7 +214,7 @@ fn a_founder_with_its_first_disk_asks_the_others_before_it_seals_alone() {
 
 /// A council of one has no other log to go by, so it takes the seals from the others.
 #[test]
-fn no_round_is_sealed_again_while_a_witness_has_it_in_its_books() {
+fn no_round_is_sealed_again_while_a_witness_has_it_in_its_metadata() {
     let mut scenario = Scenario { calm_at: CALM_AT, reckless: true, ..Scenario::quiet(4, 1) };
     scenario.settings.council_size = Some(1);
     scenario.faults = vec![fault(10_000, 11_000, &[0], crash(Loss::Recent(5 * SECOND)))];

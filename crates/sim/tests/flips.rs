@@ -41,8 +41,8 @@ fn reports(scenario: Scenario) -> Vec<Corruption> {
 fn a_flip_anywhere_at_the_leader_is_reported_and_repaired_on_a_council_of_any_size() {
     let places = [
         (STATE, Corruption::Fragment),
-        (Flip::Ledger, Corruption::Books),
-        (Flip::ProposedLedger, Corruption::Books),
+        (Flip::Ledger, Corruption::Metadata),
+        (Flip::ProposedLedger, Corruption::Metadata),
         (Flip::Steps(1), Corruption::Arithmetic),
         (Flip::Proposal, Corruption::Proposal),
     ];
@@ -62,7 +62,7 @@ fn a_flip_anywhere_at_the_leader_is_reported_and_repaired_on_a_council_of_any_si
 fn a_flip_at_any_other_station_is_reported_and_repaired() {
     let places = [
         (STATE, Corruption::Fragment),
-        (Flip::Ledger, Corruption::Books),
+        (Flip::Ledger, Corruption::Metadata),
         (Flip::Steps(1), Corruption::Arithmetic),
     ];
     for id in (0..12).map(StationId) {

@@ -31,7 +31,7 @@ fn a_slightly_slow_disk_saves_every_fragment_in_turn() {
         }
     });
     world.run_until(600 * SECOND).unwrap();
-    for file in world.record().layout.fragment_ids().map(File::Fragment).chain([File::Books]) {
+    for file in world.record().layout.fragment_ids().map(File::Fragment).chain([File::Metadata]) {
         let waited = world.now() - written.borrow()[&file];
         assert!(waited < 2 * 100 * ROUND, "{file:?} has not been saved for {waited} µs");
     }
@@ -51,7 +51,8 @@ fn a_cut_off_station_s_full_updates_weigh_as_much_as_anyone_s() {
         let updates = world.record().updates.values();
         updates.filter(move |one| one.update.id.origin == StationId(2) && span.contains(&one.at))
     };
-    let length = |update: &Update| update.values.unpack(4).unwrap().norm() * f64::from(update.grid);
+    let length =
+        |update: &Update| update.values.unpack(4).unwrap().norm() * f64::from(update.quant_step);
     let usual = length(&within(before).next().unwrap().update);
     assert!(within(behind.clone()).count() >= 149);
     for one in within(behind) {

@@ -39,7 +39,7 @@ fn settings(scenario: Scenario) -> [f64; 3] {
     };
     [
         mean(|seal| Some(seal.step?.rate).filter(|rate| *rate > 0.0)),
-        mean(|seal| Some(seal.terms?.scale.grid)),
+        mean(|seal| Some(seal.round_params?.scale.quant_step)),
         mean(|seal| Some(seal.period_us as f32)),
     ]
 }

@@ -14,9 +14,9 @@ fn the_first_seeds_keep_every_promise() {
         tally.refused,
         tally.lost_with_disk,
         tally.council_changes,
-        tally.benchings,
+        tally.demotions,
         tally.catch_ups,
-        tally.orders,
+        tally.commands,
         tally.flips_reported,
         tally.refoundings,
         tally.abandoned,
@@ -35,7 +35,7 @@ fn the_first_upheavals_keep_every_promise() {
 fn the_first_endings_keep_every_promise() {
     let failed = |seed, violation| panic!("ending {seed}: {violation}");
     let tally = sweep(Scenario::draw_ending, 0..200, 2, failed);
-    assert!(tally.orders > 50 && tally.given_up > 20, "gone soft: {tally:?}");
+    assert!(tally.commands > 50 && tally.given_up > 20, "gone soft: {tally:?}");
 }
 
 #[test]

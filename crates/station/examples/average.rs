@@ -27,17 +27,17 @@ const POLL: Duration = Duration::from_millis(2);
 
 fn main() -> Result<()> {
     let arguments: Vec<String> = env::args().skip(1).collect();
-    let [folder, rank, grid, places @ ..] = &arguments[..] else {
+    let [folder, rank, quant_step, places @ ..] = &arguments[..] else {
         return Err("usage: average FOLDER RANK GRID ADDRESS=MBIT...".into());
     };
     let path = Path::new(folder).join(rank);
     let vector: Vec<f32> = bytemuck::pod_collect_to_vec(&fs::read(path.with_extension("f32"))?);
     let mut weights = vec![0.0; vector.len()];
-    let genesis = found(places, grid.parse()?, &weights)?;
+    let genesis = found(places, quant_step.parse()?, &weights)?;
     let fragments = u64::from(genesis.settings.layout.fragments);
     let (station, seals) = start(genesis, rank.parse()?, &path, &weights)?;
 
-    // The run has no terms until the stations have reported a norm.
+    // The run has no round parameters until the stations have reported a norm.
     let mut trainer = station.trainer();
     while !trainer.read(&mut weights)? {
         thread::sleep(POLL);
@@ -76,7 +76,7 @@ fn identity(rank: u32) -> Identity {
 }
 
 /// Every worker founds the same run.
-fn found(places: &[String], grid: f32, weights: &[f32]) -> Result<Genesis> {
+fn found(places: &[String], quant_step: f32, weights: &[f32]) -> Result<Genesis> {
     let mut roster = Roster::default();
     for (rank, place) in (0..).zip(places) {
         let (address, mbit) = place.split_once('=').ok_or("a place is ADDRESS=MBIT")?;
@@ -91,7 +91,7 @@ fn found(places: &[String], grid: f32, weights: &[f32]) -> Result<Genesis> {
     }
     let settings = Settings {
         lockstep: Some(Lockstep { steps: 1000, speed: 1.0, memory: 1.0 }),
-        grid: Some(grid),
+        quant_step: Some(quant_step),
         // The default follows the weights, which are zeros here, and would clip the vectors.
         norm_bound: 1e6,
         ..Settings::new(weights, &[[weights.len(), 1]], &roster, 0.1, 86_400.0)
@@ -121,7 +121,7 @@ fn start(
 
 /// Each fragment's velocity and last step. A vector's fragments follow each other in it.
 fn state(node: &Node) -> Vec<(Vec<f32>, Step)> {
-    let marks = node.chain().layout().fragment_ids().zip(&node.chain().books().marks);
+    let marks = node.chain().layout().fragment_ids().zip(&node.chain().metadata().marks);
     marks
         .filter_map(|(id, mark)| Some((node.params(id)?.tensors()[1].to_vec(), mark.step)))
         .collect()

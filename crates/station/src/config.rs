@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use relaywood_proto::{Event, Excerpt, Genesis};
+use relaywood_proto::{Event, Genesis, SealedMetadata};
 
 use crate::monitor::Monitoring;
 use crate::record::DEFAULT_LIMIT_MB;
@@ -24,8 +24,8 @@ pub struct Config {
     pub record: PathBuf,
     /// The run's first weights. Without them, the model is fetched from a neighbour.
     pub weights: Option<Vec<f32>>,
-    /// Books to start from if the disk has none. A station that is not in the genesis needs them.
-    pub excerpt: Option<Excerpt>,
+    /// Metadata to start from if the disk has none. A station that is not in the genesis needs them.
+    pub sealed_metadata: Option<SealedMetadata>,
     /// Where to listen, if not at the address that the roster gives.
     pub listen: Option<String>,
     /// Whether to serve the live page, the metrics and the health check.
@@ -60,7 +60,7 @@ impl Config {
             state,
             record,
             weights: None,
-            excerpt: None,
+            sealed_metadata: None,
             listen: None,
             monitor: Monitoring::Off,
             monitor_hosts: Vec::new(),

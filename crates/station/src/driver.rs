@@ -206,10 +206,10 @@ impl Driver {
                 Output::HangUp(link) => self.network.hang_up(link),
                 Output::Send(link, message) => self.network.send(node, now, link, message),
                 Output::Write(ticket, write) => self.writes.push((ticket, write)),
-                Output::Cut(cut) => {
-                    let update = self.shared.work[cut.fragment.index()].lock().cut(cut);
+                Output::Flush(flush) => {
+                    let update = self.shared.work[flush.fragment.index()].lock().flush(flush);
                     if let Some((base, values)) = update {
-                        node.handle_update(now, cut, base, values);
+                        node.handle_update(now, flush, base, values);
                     }
                 }
                 Output::Event(event) => {

@@ -3,7 +3,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use relaywood_proto::{Halt, OrderError};
+use relaywood_proto::{CommandError, Halt};
 
 /// The result of a station's operations.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -56,7 +56,7 @@ pub enum Error {
     Differs(Vec<String>),
     /// The roster cannot be as the operator wants it.
     #[error(transparent)]
-    Order(#[from] OrderError),
+    AdminCommand(#[from] CommandError),
     /// An operator's command cannot be carried out.
     #[error("{0}")]
     Refused(String),

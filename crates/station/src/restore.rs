@@ -1,7 +1,7 @@
 //! Making a node from the disk: at a start, and again whenever it finds its memory corrupt.
 
 use relaywood_proto::{
-    Corruption, Excerpt, File, Halt, Micros, Node, NodeConfig, SECOND, StationId,
+    Corruption, File, Halt, Micros, Node, NodeConfig, SECOND, SealedMetadata, StationId,
 };
 
 use crate::disk::StateFolder;
@@ -27,9 +27,11 @@ pub fn restore_node(
     let mut failure = None;
     let mut read = |file| {
         let records = state.read(file).map_err(|error| failure = Some(error)).unwrap_or_default();
-        let stand_in =
-            config.excerpt.as_ref().filter(|_| file == File::Books && records.is_empty());
-        stand_in.map_or(records, Excerpt::records)
+        let stand_in = config
+            .sealed_metadata
+            .as_ref()
+            .filter(|_| file == File::Metadata && records.is_empty());
+        stand_in.map_or(records, SealedMetadata::records)
     };
     let mut node = Node::new(node_config, &mut read, now);
     failure.map_or(Ok(()), Err)?;

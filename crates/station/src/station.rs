@@ -70,7 +70,8 @@ impl Station {
     /// Reads the disk, starts listening, and sets about joining the run.
     pub fn start(config: Config) -> Result<Station> {
         let genesis = config.genesis.clone();
-        let roster = config.excerpt.as_ref().map_or(&genesis.roster, |seen| &seen.books.roster);
+        let roster =
+            config.sealed_metadata.as_ref().map_or(&genesis.roster, |seen| &seen.metadata.roster);
         let id = roster.find(&config.identity.public_key());
         let id = id.ok_or_else(|| Error::NotOnRoster(genesis.name.clone()))?;
         let state = StateFolder::lock(&config.state, genesis.digest(), id)?;

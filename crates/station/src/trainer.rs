@@ -6,7 +6,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use relaywood_optim::{Learner, Sample, revision};
-use relaywood_proto::{Cut, FragmentId, Layout, Node, Round, View};
+use relaywood_proto::{Flush, FragmentId, Layout, Node, Round, View};
 
 use crate::shared::Shared;
 use crate::{Error, Result};
@@ -33,14 +33,14 @@ impl Work {
     /// pauses would keep a second copy of the model in memory.
     pub fn follow(&mut self, node: &Node, fragment: FragmentId) {
         if let Some(params) = node.params(fragment) {
-            self.learner.follow(params, node.chain().books().marks[fragment.index()].step);
+            self.learner.follow(params, node.chain().metadata().marks[fragment.index()].step);
         }
     }
 
     /// Turns the work, if there is any, into an update's base and values.
-    pub fn cut(&mut self, cut: Cut) -> Option<(Round, Vec<i32>)> {
+    pub fn flush(&mut self, flush: Flush) -> Option<(Round, Vec<i32>)> {
         let base = self.base.take().filter(|_| self.learner.has_work())?;
-        Some((base, self.learner.cut(cut.mass, cut.scale, cut.cap)))
+        Some((base, self.learner.flush(flush.weight, flush.scale, flush.cap)))
     }
 }
 

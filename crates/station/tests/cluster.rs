@@ -225,7 +225,7 @@ fn a_file_of_another_version_or_of_nonsense_halts_the_station_and_is_left_alone(
     let run = Run::found(1);
     train(&[run.start(0)], 3);
     let state = run.config(0).state;
-    let names = ["outbox", "council", "books", "fragment-0000"];
+    let names = ["outbox", "council", "metadata", "fragment-0000"];
     let files = || names.map(|name| std::fs::read(state.join(name)).unwrap());
     for (name, sound) in names.into_iter().zip(files()) {
         for cause in ["other_version", "undecodable"] {

@@ -96,7 +96,7 @@ impl Leader {
             variant,
             stations: setup.task.shards.len() as u32,
             parameters: setup.weights.len(),
-            sync_rate: setup.rate_hint,
+            sync_rate: setup.learning_rate,
         }
     }
 
@@ -115,7 +115,7 @@ impl Leader {
             planned_s: self.profile.duration_s as f32,
             sync_rate: self.sync_rate,
             adam_rate: None,
-            grid: None,
+            quant_step: None,
             lockstep: self.profile.lock_step.then_some(tune::Lockstep { speed: 1.0, memory: 1.0 }),
         }
     }
@@ -132,8 +132,15 @@ impl Leader {
         }
     }
 
-    pub fn close(&mut self, now_s: f64, fragment: usize, sum: Vec<i32>, grid: f32, updates: u32) {
-        let unit = grid / self.stations as f32;
+    pub fn close(
+        &mut self,
+        now_s: f64,
+        fragment: usize,
+        sum: Vec<i32>,
+        quant_step: f32,
+        updates: u32,
+    ) {
+        let unit = quant_step / self.stations as f32;
         let last = self.fragments[fragment].newest();
         let mut step = tune::step(
             &self.conditions(now_s),

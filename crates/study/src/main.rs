@@ -77,10 +77,10 @@ impl Options {
         let (profile, task) = (self.profile(), &self.task(name, seed)?);
         let mlp = &Mlp::new(task.test.features(), &profile.hidden, task.test.classes());
         let mut setup =
-            Setup { task, mlp, weights: &mlp.init(seed), batch: 32, seed, rate_hint: 0.1 };
+            Setup { task, mlp, weights: &mlp.init(seed), batch: 32, seed, learning_rate: 0.1 };
         let tuned = synchronous(&setup, profile.baseline_steps);
         let (baseline, rate) = (tuned.accuracy, tuned.rate);
-        setup.rate_hint = self.sync_rate.unwrap_or(rate);
+        setup.learning_rate = self.sync_rate.unwrap_or(rate);
         let outcome =
             run::run(&setup, &profile, self.variant, self.stop_s.unwrap_or(profile.duration_s));
         let passed_s = outcome.time_to_keep_s(baseline - 1.0).unwrap_or(f64::INFINITY);

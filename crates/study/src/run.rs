@@ -59,11 +59,12 @@ pub fn run(setup: &Setup, profile: &Profile, variant: Variant, stop_s: f64) -> O
         if let Some(scale) = leader.scale {
             let mut sum = vec![0; leader.fragments[fragment].newest().params.weights().len()];
             let mut updates = 0;
-            for update in stations.iter_mut().flat_map(|s| s.cut(fragment, scale, leader.sweep_s)) {
+            for update in stations.iter_mut().flat_map(|s| s.flush(fragment, scale, leader.sweep_s))
+            {
                 sum.iter_mut().zip(update).for_each(|(sum, value)| *sum += value);
                 updates += 1;
             }
-            leader.close(now_s, fragment, sum, scale.grid, updates);
+            leader.close(now_s, fragment, sum, scale.quant_step, updates);
         }
         leader.retune(now_s, Survey::from_iter(samples));
         if now_s >= measure_s.min(stop_s) {

@@ -29,7 +29,7 @@ pub struct Station<'a> {
     loss: f32,
     /// The steps finished so far.
     steps: u32,
-    has_cut: bool,
+    has_flushed: bool,
 }
 
 impl<'a> Station<'a> {
@@ -49,7 +49,7 @@ impl<'a> Station<'a> {
             worked_s: 0.0,
             loss: 0.0,
             steps: 0,
-            has_cut: false,
+            has_flushed: false,
         }
     }
 
@@ -151,24 +151,24 @@ impl<'a> Station<'a> {
     }
 
     /// The station's update, if it has finished a step since its last one.
-    pub fn cut(&mut self, fragment: usize, scale: Scale, sweep_s: f64) -> Option<Vec<i32>> {
+    pub fn flush(&mut self, fragment: usize, scale: Scale, sweep_s: f64) -> Option<Vec<i32>> {
         let step_s = self.known_step_s();
         let learner = Some(&mut self.learners[fragment]).filter(|learner| learner.has_work())?;
         let covered_s = std::mem::replace(&mut self.covered_s[fragment], self.worked_s);
-        let mass =
+        let weight =
             if step_s > sweep_s { (self.worked_s - covered_s).min(step_s) / sweep_s } else { 1.0 };
-        self.has_cut = true;
+        self.has_flushed = true;
         self.local_steps[fragment].restart();
-        Some(learner.cut(mass as f32, scale, f32::INFINITY))
+        Some(learner.flush(weight as f32, scale, f32::INFINITY))
     }
 
     pub fn sample(&self, profile: &Profile) -> Sample {
         let norms = self.learners.iter().map(Learner::norm);
         let norm = norms.sum::<f32>() / self.learners.len() as f32;
-        let loop_s = 2.0 * self.delay_s + profile.commit_s;
+        let commit_latency_s = 2.0 * self.delay_s + profile.commit_s;
         Sample {
             step_s: self.known_step_s() as f32,
-            loop_s: if self.has_cut { loop_s as f32 } else { 0.0 },
+            commit_latency_s: if self.has_flushed { commit_latency_s as f32 } else { 0.0 },
             norm,
             loss: self.loss,
             rows: self.shard.rows() as f32,

@@ -26,7 +26,7 @@ pub struct Variant {
     pub look_ahead: LookAhead,
     /// Leave gradients as they are.
     #[arg(long)]
-    pub no_whitening: bool,
+    pub no_preconditioner: bool,
     /// Use a slow station's gradient as it is, however its loss has changed meanwhile.
     #[arg(long)]
     pub no_revision: bool,
@@ -54,7 +54,7 @@ impl Variant {
             step.rate = factor * sync_rate * schedule * (20.0 * done).min(1.0);
             step.momentum = PLAIN_MOMENTUM;
         }
-        if self.no_whitening || self.plain.is_some() {
+        if self.no_preconditioner || self.plain.is_some() {
             step.refresh = 0.0;
         }
         if self.no_decay || self.plain.is_some() {

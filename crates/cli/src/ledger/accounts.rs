@@ -1,9 +1,9 @@
-//! Each origin's totals, from the books in a station's checkpoint.
+//! Each origin's totals, from the metadata in a station's checkpoint.
 
 use std::io::Write;
 
 use anyhow::Result;
-use relaywood_proto::{Excerpt, StationId};
+use relaywood_proto::{SealedMetadata, StationId};
 use relaywood_station::monitor::Verdicts;
 use relaywood_station::record::SealedSequences;
 use serde_json::json;
@@ -17,20 +17,20 @@ impl Ledger {
         &self,
         out: &mut dyn Write,
         origin: Option<StationId>,
-        saved: &Excerpt,
+        saved: &SealedMetadata,
     ) -> Result<()> {
-        let (books, as_of) = (&saved.books, saved.seal.round);
+        let (metadata, as_of) = (&saved.metadata, saved.seal.round);
         if !self.json {
-            undrained_in(books).iter().try_for_each(|warning| writeln!(out, "{warning}"))?;
+            undrained_in(metadata).iter().try_for_each(|warning| writeln!(out, "{warning}"))?;
             writeln!(out, "The ledger as of round {as_of}, this station's latest checkpoint.\n")?;
             writeln!(
                 out,
                 "ID\tNAME\tFULL\tDOWN-WEIGHTED\tREFUSED\tLAST ROUND\tINCARNATIONS\tIN GAPS"
             )?;
         }
-        let stations = (0..).map(StationId).zip(&books.roster.0);
+        let stations = (0..).map(StationId).zip(&metadata.roster.0);
         for (id, station) in stations.filter(|(id, _)| origin.is_none_or(|origin| origin == *id)) {
-            let (name, account) = (&station.name, books.ledger.account(id));
+            let (name, account) = (&station.name, metadata.ledger.account(id));
             let (updates, sequences) =
                 (Verdicts::of(account), account.map_or(Vec::new(), SealedSequences::all_in));
             let last_round = account.map(|account| account.last_round);
@@ -38,7 +38,7 @@ impl Ledger {
                 let line = json!({
                     "station": id, "name": name, "as_of": as_of, "updates": updates,
                     "last_round": last_round, "incarnations": sequences,
-                    "undrained": books.mandate.undrained.contains(&id),
+                    "undrained": metadata.admin.undrained.contains(&id),
                 });
                 writeln!(out, "{line}")?;
                 continue;

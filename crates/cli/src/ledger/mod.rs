@@ -9,12 +9,12 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use clap::{Args, ValueEnum};
-use relaywood_proto::{Excerpt, Incarnation, StationId, UpdateId};
-use relaywood_station::record::saved_books;
+use relaywood_proto::{Incarnation, SealedMetadata, StationId, UpdateId};
+use relaywood_station::record::saved_metadata;
 
 use crate::output::{station_folder, with_columns};
 
-const NO_BOOKS: &str = "this station has no checkpoint yet: try again in ten seconds";
+const NO_METADATA: &str = "this station has no checkpoint yet: try again in ten seconds";
 
 #[derive(Args)]
 pub struct Ledger {
@@ -65,21 +65,22 @@ impl Ledger {
         let folder =
             folder.with_context(|| format!("no station has run in {}", self.dir.display()))?;
         let record = folder.join("record");
-        let books = saved_books(&folder.join("state"), &record)?;
-        let origin = self.station.as_deref().map(|text| find(text, books.as_ref())).transpose()?;
+        let metadata = saved_metadata(&folder.join("state"), &record)?;
+        let origin =
+            self.station.as_deref().map(|text| find(text, metadata.as_ref())).transpose()?;
         with_columns(|out| {
             if self.update.is_some() || self.round.is_some() || self.verdict.is_some() {
-                return self.verdicts(out, &record, origin, books.as_ref());
+                return self.verdicts(out, &record, origin, metadata.as_ref());
             }
-            self.accounts(out, origin, books.as_ref().context(NO_BOOKS)?)
+            self.accounts(out, origin, metadata.as_ref().context(NO_METADATA)?)
         })?;
         Ok(ExitCode::SUCCESS)
     }
 }
 
 /// The station that has this id or name.
-fn find(text: &str, saved: Option<&Excerpt>) -> Result<StationId> {
-    let roster = &saved.context(NO_BOOKS)?.books.roster.0;
+fn find(text: &str, saved: Option<&SealedMetadata>) -> Result<StationId> {
+    let roster = &saved.context(NO_METADATA)?.metadata.roster.0;
     let by_id = text.parse().ok().filter(|id| *id < roster.len());
     let place = by_id.or_else(|| roster.iter().position(|station| station.name == text));
     let place = place.with_context(|| format!("there is no station {text} on the roster"))?;

@@ -4,7 +4,7 @@ use std::io::Write;
 use std::path::Path;
 
 use anyhow::Result;
-use relaywood_proto::{Entry, Excerpt, StationId, UpdateId, Verdict};
+use relaywood_proto::{Entry, SealedMetadata, StationId, UpdateId, Verdict};
 use relaywood_station::record::{Coverage, Ruling, each_verdict, has_accepted, refusal_reason};
 use serde_json::json;
 
@@ -21,7 +21,7 @@ impl Ledger {
         out: &mut dyn Write,
         record: &Path,
         origin: Option<StationId>,
-        saved: Option<&Excerpt>,
+        saved: Option<&SealedMetadata>,
     ) -> Result<()> {
         let mut found = 0;
         let coverage = each_verdict(record, |ruling| -> Result<()> {
@@ -63,15 +63,15 @@ impl Ledger {
     }
 
     fn verdict_line(&self, out: &mut dyn Write, ruling: Ruling) -> Result<()> {
-        let Ruling { at_us, round, terms, entry: Entry { id, verdict } } = ruling;
+        let Ruling { at_us, round, round_params, entry: Entry { id, verdict } } = ruling;
         let (name, age) = (verdict.name(), verdict.age());
         let reason = match verdict {
             Verdict::Full => None,
-            Verdict::DownWeighted { .. } => terms.map(|terms| {
-                let (bound, weight) = (terms.staleness_bound, terms.weight(verdict));
+            Verdict::DownWeighted { .. } => round_params.map(|round_params| {
+                let (bound, weight) = (round_params.staleness_bound, round_params.weight(verdict));
                 format!("older than the bound of {bound} sweeps, so weighted by {weight:.3}")
             }),
-            Verdict::Refused { .. } => Some(refusal_reason(terms)),
+            Verdict::Refused { .. } => Some(refusal_reason(round_params)),
         };
         let origin = id.origin;
         if self.json {
@@ -94,9 +94,9 @@ impl Ledger {
         out: &mut dyn Write,
         id: UpdateId,
         record: &Path,
-        saved: Option<&Excerpt>,
+        saved: Option<&SealedMetadata>,
     ) -> Result<()> {
-        let (verdict, reason) = if saved.is_some_and(|saved| saved.books.ledger.contains(id)) {
+        let (verdict, reason) = if saved.is_some_and(|saved| saved.metadata.ledger.contains(id)) {
             (
                 "sealed",
                 "it was sealed in a round that this record lacks; another station has the verdict",

@@ -1,7 +1,7 @@
 //! Promise 1, for the values: each sealed sum is the sum of what the origins say they put into it.
 //!
 //! Checksums are linear. So a seal's must equal the total of the offers that it names, and an offer at
-//! full weight on an unchanged grid must equal the total of its updates as they were accepted.
+//! full weight on an unchanged quantisation step must equal the total of its updates as they were accepted.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -65,7 +65,7 @@ fn as_accepted(evidence: &Evidence, seal: &Applied, offer: &Offer) -> Option<u32
         let update = evidence.records.acceptance(entry.id)?;
         match entry.verdict {
             Verdict::Refused { .. } => Some(total),
-            Verdict::Full if update.grid == seal.terms?.scale.grid => {
+            Verdict::Full if update.quant_step == seal.round_params?.scale.quant_step => {
                 Some(total.wrapping_add(update.checksum))
             }
             _ => None,

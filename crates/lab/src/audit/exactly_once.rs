@@ -107,19 +107,19 @@ fn repeated_rounds(
     fragments: u32,
     check: &mut Check,
 ) -> Vec<Round> {
-    let (mut books, mut stepped, mut repeated) = (Round(0), BTreeMap::new(), Vec::new());
+    let (mut metadata, mut stepped, mut repeated) = (Round(0), BTreeMap::new(), Vec::new());
     for progress in &record.progress {
         match *progress {
-            Progress::Started => (books, stepped) = (Round(0), BTreeMap::new()),
-            Progress::Restored(round) => books = round,
+            Progress::Started => (metadata, stepped) = (Round(0), BTreeMap::new()),
+            Progress::Restored(round) => metadata = round,
             Progress::Applied(round) => {
-                if round != books + 1 {
+                if round != metadata + 1 {
                     check.fail(format_args!(
-                        "station {station} applied round {round} after {books}"
+                        "station {station} applied round {round} after {metadata}"
                     ));
                 }
-                repeated.extend((round <= books).then_some(round));
-                books = round;
+                repeated.extend((round <= metadata).then_some(round));
+                metadata = round;
             }
             Progress::Stepped(round, _) => {
                 let before = stepped.insert(round.0 % u64::from(fragments), round);

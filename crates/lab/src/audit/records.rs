@@ -20,7 +20,7 @@ pub struct Acceptance {
     pub fragment: FragmentId,
     pub base: Round,
     pub backlog: u32,
-    pub grid: f32,
+    pub quant_step: f32,
     pub checksum: u32,
     pub at_us: u64,
     /// The last time that the origin said it had the update on disk.
@@ -158,10 +158,17 @@ impl Record {
     /// A station can die between an update's fsync and its line in the record. Its first mention is
     /// then its recovery.
     fn hold(&mut self, update: &Logged, at_us: u64) {
-        let &Logged { id, fragment, base, weight, grid, checksum, .. } = update;
-        let backlog = weight.backlog;
-        let first =
-            Acceptance { fragment, base, backlog, grid, checksum, at_us, last_held_us: at_us };
+        let &Logged { id, fragment, base, weighting, quant_step, checksum, .. } = update;
+        let backlog = weighting.backlog;
+        let first = Acceptance {
+            fragment,
+            base,
+            backlog,
+            quant_step,
+            checksum,
+            at_us,
+            last_held_us: at_us,
+        };
         self.accepted.entry(id).or_insert(first).last_held_us = at_us;
     }
 

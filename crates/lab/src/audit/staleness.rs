@@ -21,12 +21,12 @@ pub fn check(evidence: &Evidence) -> (Vec<Refusal>, Check) {
     let (limits, mut refusals) = (&evidence.scenario.limits, Vec::new());
     for seal in evidence.records.seals().filter(|seal| !seal.manifest.is_empty()) {
         let round = seal.round;
-        let Some(terms) = seal.terms else {
+        let Some(round_params) = seal.round_params else {
             check.fail(format_args!("round {round} has verdicts and no limits"));
             continue;
         };
-        let bound = limits.staleness_bound.unwrap_or(terms.staleness_bound);
-        let refuse_after = limits.refuse_after.unwrap_or(terms.refuse_after);
+        let bound = limits.staleness_bound.unwrap_or(round_params.staleness_bound);
+        let refuse_after = limits.refuse_after.unwrap_or(round_params.refuse_after);
         for &Entry { id, verdict } in &seal.manifest {
             if let Verdict::Refused { age } = verdict {
                 let reason = format!("older than the limit of {refuse_after} sweeps");

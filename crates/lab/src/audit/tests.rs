@@ -2,7 +2,7 @@
 
 use relaywood_optim::Scale;
 use relaywood_proto::{
-    Amendment, Entry, FragmentId, Incarnation, Round, Terms, UpdateId, Verdict, Weight,
+    Amendment, Entry, FragmentId, Incarnation, Round, RoundParams, UpdateId, Verdict, Weighting,
 };
 use relaywood_station::record::{Applied, Fact, Line, Logged};
 
@@ -30,13 +30,13 @@ fn id(station: usize, round: u64) -> UpdateId {
 
 fn accepted(id: UpdateId, base: u64) -> Fact {
     let (fragment, base) = (FragmentId(0), Round(base));
-    let weight = Weight { mass: 1.0, backlog: 0, capped: false };
+    let weighting = Weighting { weight: 1.0, backlog: 0, capped: false };
     Fact::Accepted(Logged {
         id,
         fragment,
         base,
-        weight,
-        grid: 1.0,
+        weighting,
+        quant_step: 1.0,
         checksum: 5,
         values: None,
         len: 1,
@@ -48,13 +48,13 @@ fn full(id: UpdateId) -> Entry {
 }
 
 fn seal(round: u64) -> Applied {
-    let scale = Scale { grid: 1.0, clip: 1.0 };
+    let scale = Scale { quant_step: 1.0, clip: 1.0 };
     Applied {
         round: Round(round),
         fragment: FragmentId(0),
         manifest: (0..STATIONS).map(|station| full(id(station, round))).collect(),
         stations: STATIONS as u32,
-        terms: Some(Terms { scale, cap: 1.0, staleness_bound: 10, refuse_after: 20 }),
+        round_params: Some(RoundParams { scale, cap: 1.0, staleness_bound: 10, refuse_after: 20 }),
         step: None,
         sum: Digest::default(),
         checksum: 15,

@@ -1,10 +1,10 @@
 //! One end of a shaped connection.
 //!
-//! The sender books time for each chunk on its own link and on the receiver's, stamps the chunk with
+//! The sender metadata time for each chunk on its own link and on the receiver's, stamps the chunk with
 //! the moment it is due, and writes it to the socket at once. The receiver holds it until then. So
 //! what is in flight outlives its sender, as it would on a wire.
 //!
-//! A connection books its next chunk only when its last is nearly through. That keeps queues short,
+//! A connection metadata its next chunk only when its last is nearly through. That keeps queues short,
 //! lets the sender feel either link, and makes a link's connections take turns.
 
 use std::io;
@@ -63,7 +63,7 @@ impl Route {
         ((bytes_per_s / (1_000_000_000 / CHUNK_NS)) as usize).clamp(MIN_CHUNK, MAX_CHUNK)
     }
 
-    /// Books both links for `bytes`, and gives the moment when they will be through.
+    /// Metadata both links for `bytes`, and gives the moment when they will be through.
     fn book(&self, bytes: u64) -> u64 {
         let (now, (me, peer)) = (now_ns(), self.ends());
         me.sent_bytes.add(bytes);

@@ -20,8 +20,8 @@ const TUNING_FACTOR: f32 = 1.4;
 /// It first doubles its stride, and gives up on plans this many times as long as the baseline.
 const STRIDES: [i32; 2] = [2, 1];
 const LONGEST: usize = 4;
-/// On the cluster, new terms come into force this many steps after the norms that call for them.
-const TERMS_DELAY: usize = 3;
+/// On the cluster, new round parameters come into force this many steps after the norms that call for them.
+const ROUND_PARAMS_DELAY: usize = 3;
 /// Points of accuracy by which two runs of one plan may well differ.
 const CLEARANCE: f32 = 0.4;
 
@@ -188,13 +188,13 @@ impl<'a> Run<'a> {
                 planned_s: 0.0,
                 sync_rate: self.settings.sync_rate,
                 adam_rate: None,
-                grid: self.settings.grid,
+                quant_step: self.settings.quant_step,
                 lockstep: None,
             };
             let conditions = self.plan.conditions(timed, u64::from(number));
             if id.0 == 0 {
                 self.scales.extend(tune::scale(&conditions, self.scales.back().copied()));
-                self.scales.drain(..self.scales.len().saturating_sub(TERMS_DELAY));
+                self.scales.drain(..self.scales.len().saturating_sub(ROUND_PARAMS_DELAY));
             }
             if let Some(scale) = self.scales.front() {
                 self.seal(id, *scale, &conditions);
@@ -203,13 +203,14 @@ impl<'a> Run<'a> {
     }
 
     fn seal(&mut self, id: FragmentId, scale: Scale, conditions: &Conditions) {
-        let cut = |s: &mut Station| Vector(s.learners[id.index()].cut(1.0, scale, f32::INFINITY));
+        let flush =
+            |s: &mut Station| Vector(s.learners[id.index()].flush(1.0, scale, f32::INFINITY));
         let add = |mut sum: Vector, other: Vector| {
             sum.add(&other);
             sum
         };
-        let Some(sum) = self.stations.par_iter_mut().map(cut).reduce_with(add) else { return };
-        let unit = scale.grid / conditions.stations as f32;
+        let Some(sum) = self.stations.par_iter_mut().map(flush).reduce_with(add) else { return };
+        let unit = scale.quant_step / conditions.stations as f32;
         let (params, previous) = &self.fragments[id.index()];
         let step = tune::step(
             conditions,

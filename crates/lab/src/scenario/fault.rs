@@ -66,7 +66,7 @@ pub enum Attack {
     Garbage,
     /// Stays connected, and relays nothing.
     Drop,
-    /// Trains honestly, and reports a step time, loop, norm and delays that are far too large.
+    /// Trains honestly, and reports a step time, commit latency, norm and delays that are far too large.
     Misreport,
 }
 

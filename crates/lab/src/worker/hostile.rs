@@ -51,7 +51,7 @@ impl Tap for Attacker {
         let Some(attack) = self.switch.get() else { return out.push(Outgoing::Message(message)) };
         let carries_sum = matches!(message, Message::Parcel(_) | Message::Sealed { .. });
         match (attack, &mut message) {
-            (Attack::Drop, Message::Books { .. } | Message::Image { .. }) => return,
+            (Attack::Drop, Message::Metadata { .. } | Message::Snapshot { .. }) => return,
             (Attack::Drop, _) if carries_sum => return,
             (Attack::Garbage, _) if carries_sum => return out.push(self.garble(message)),
             (Attack::Garbage, Message::Ping(_)) => out.push(self.garble(message.clone())),
@@ -88,7 +88,7 @@ impl Attacker {
 
     fn misreport(&self, report: &mut Report) {
         for row in report.rows.iter_mut().filter(|row| row.station == self.me) {
-            row.sample = Sample { step_s: 1e6, loop_s: 1e6, norm: 1e6, ..row.sample };
+            row.sample = Sample { step_s: 1e6, commit_latency_s: 1e6, norm: 1e6, ..row.sample };
             row.queueing = u32::MAX;
         }
         (report.longest_wait, report.link_need) = (3600 * SECOND, 3600 * SECOND);
@@ -97,11 +97,15 @@ impl Attacker {
     /// Reverses the sum, and makes it as long as its origins have earned since they were last named.
     fn flip(&mut self, chain: &Chain, parcel: &mut Parcel) {
         let (round, len) = (parcel.round, len_of(chain, parcel.round));
-        let (Some(terms), Ok(sum)) = (chain.terms(round), parcel.sum.unpack(len)) else { return };
-        let (allowance, cap) = (terms.allowance_steps(len), terms.cap_steps(chain.roster().size()));
+        let (Some(round_params), Ok(sum)) = (chain.round_params(round), parcel.sum.unpack(len))
+        else {
+            return;
+        };
+        let (allowance, cap) =
+            (round_params.allowance_steps(len), round_params.cap_steps(chain.roster().size()));
         let mut length = 0.0;
         for offer in parcel.manifest.chunk_by(|a, b| a.id.origin == b.id.origin) {
-            if offer.iter().any(|entry| terms.weight(entry.verdict) > 0.0) {
+            if offer.iter().any(|entry| round_params.weight(entry.verdict) > 0.0) {
                 let before = self.spent.insert(offer[0].id.origin, round);
                 length +=
                     cap.min(allowance * before.map_or(1, |before| round.since(before)) as f64);
@@ -116,7 +120,7 @@ impl Attacker {
     /// `docs/threats.md`), so it tries the part that is defended: the station's last sealed id.
     fn forge(&mut self, chain: &Chain, parcel: &mut Parcel) {
         let others = chain.roster().iter().map(|(id, _)| id).filter(|id| *id != self.me);
-        let latest = others.filter_map(|id| chain.books().ledger.latest(id));
+        let latest = others.filter_map(|id| chain.metadata().ledger.latest(id));
         let Some(victim) = latest.choose(&mut self.rng) else { return };
         let ahead = u32::from(!chain.roster().is_trusted(self.me));
         let id = UpdateId { sequence: victim.sequence + ahead, ..victim };
@@ -125,7 +129,7 @@ impl Attacker {
 
     /// An earlier parcel that has been sealed, addressed as `current` is.
     fn replay(&mut self, chain: &Chain, current: &Parcel) -> Option<Parcel> {
-        let is_sealed = |parcel: &&Parcel| chain.books().ledger.contains(parcel.manifest[0].id);
+        let is_sealed = |parcel: &&Parcel| chain.metadata().ledger.contains(parcel.manifest[0].id);
         let old = self.sent.iter().filter(is_sealed).choose(&mut self.rng).cloned();
         self.sent.push_front(current.clone());
         self.sent.truncate(REMEMBERED_PARCELS);

@@ -5,7 +5,7 @@ use raft::StateRole;
 use super::rejoin::TERM_LEAP;
 use super::wire::{raft_id, station_of};
 use super::{Circumstances, Council};
-use crate::effects::Effects;
+use crate::io::effects::Effects;
 use crate::{MS, Micros, SECOND, StationId};
 
 /// A tick is this fraction of the election timeout, which follows the measured delays.
@@ -87,7 +87,7 @@ impl Council {
             let is_learner = !self.is_voting();
             let fit = self.may_lead()
                 && !disk_is_stuck
-                && (needed || !around.resting)
+                && (needed || !around.backing_off)
                 && around.reached >= Some(self.log().base.round);
             let others = around.seats.iter().filter(|id| Some(**id) != self.timer.last_leader);
             let rank = others.take_while(|id| **id != self.me).count();

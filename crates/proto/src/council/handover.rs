@@ -11,7 +11,7 @@ use super::election::{ELECTION_TICKS, STAGGER_TICKS};
 use super::log::Log;
 use super::wire::{Body, RaftMessage, raft_id};
 use super::{Council, send};
-use crate::effects::Effects;
+use crate::io::effects::Effects;
 use crate::{Micros, StationId};
 
 /// The seals that must be on time before a leader whose predecessor resigned may do so too. Until then

@@ -9,7 +9,7 @@ use super::handover::Pace;
 use super::seats::{Move, Watch};
 use super::wire::{Body, Position, Purpose, raft_id};
 use super::{Circumstances, Council, send};
-use crate::effects::Effects;
+use crate::io::effects::Effects;
 use crate::{Amendment, Chain, Link, Micros, SECOND, Seal, Settings, StationId, encode};
 
 /// Each round puts an entry and a notice of commit on a member's link, so this is three rounds' worth.
@@ -88,7 +88,7 @@ impl Council {
         (tip, settings): (&Chain, &Settings),
         is_alive: &impl Fn(StationId) -> bool,
     ) -> Option<Amendment> {
-        let leaving = &tip.books().mandate.leaving;
+        let leaving = &tip.metadata().admin.leaving;
         // Other leavers go first, or the lead could pass back and forth between two of them.
         let mut others = self.log().applied.voters.iter().filter(|id| **id != self.me);
         let successor =
@@ -100,7 +100,7 @@ impl Council {
         }
         let raft = (&self.raft.store().applied, self.raft.raft.prs());
         match office.watch.review(now, self.me, raft, (tip, settings), is_alive)? {
-            Move::Books(amendment) => Some(amendment),
+            Move::Metadata(amendment) => Some(amendment),
             Move::Raft(change) => {
                 _ = self.raft.propose_conf_change(encode(&Purpose::Seat(change)), change.to_raft());
                 None
@@ -167,8 +167,8 @@ impl Council {
                 office.spared.insert(member, SPARED_REVIEWS);
             }
         }
-        if 2 * around.others_resting.len() + 1 < around.seats.len() {
-            office.spared.extend(around.others_resting.iter().map(|id| (*id, SPARED_REVIEWS)));
+        if 2 * around.others_backing_off.len() + 1 < around.seats.len() {
+            office.spared.extend(around.others_backing_off.iter().map(|id| (*id, SPARED_REVIEWS)));
         }
         // Whoever made up the majority without them has stopped, so everyone is needed.
         if now - office.awaited.1 > timeout {

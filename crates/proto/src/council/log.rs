@@ -8,7 +8,7 @@ use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 use serde::{Deserialize, Serialize};
 
 use super::wire::{Base, Entry, Position, Purpose, raft_id};
-use crate::effects::Effects;
+use crate::io::effects::Effects;
 use crate::node::flips::flipped;
 use crate::{Corruption, File, Halt, MS, Micros, Round, StationId, encode};
 
@@ -84,10 +84,10 @@ impl Log {
     /// Whether Raft would take it. The library panics on anything else.
     fn is_sound(&self) -> bool {
         let members: BTreeSet<_> = self.base.members().collect();
-        let terms = || self.entries.iter().map(|entry| entry.position.term);
+        let round_params = || self.entries.iter().map(|entry| entry.position.term);
         members.len() == self.base.members().count()
             && (members.is_empty() || !self.base.voters.is_empty())
-            && [self.base.position.term].into_iter().chain(terms()).is_sorted()
+            && [self.base.position.term].into_iter().chain(round_params()).is_sorted()
             && self.hard.commit <= self.last().index
             && self.hard.term.max(self.last().term).max(self.last().index) < MAX_POSITION
     }

@@ -20,8 +20,11 @@ mod handover;
 mod leading;
 mod log;
 mod outsider;
+pub(crate) mod participation;
 mod rejoin;
+pub(crate) mod sealer;
 pub(crate) mod seats;
+pub(crate) mod table;
 mod wire;
 mod witnesses;
 mod writes;
@@ -40,7 +43,7 @@ pub use self::wire::CouncilMessage;
 pub(crate) use self::wire::Progress;
 use self::wire::{Base, Body, Entry, Purpose, RaftMessage, raft_id, station_of};
 use self::writes::Writes;
-use crate::effects::Effects;
+use crate::io::effects::Effects;
 use crate::{Chain, Corruption, File, Halt, Link, Message, Micros, Round, StationId};
 
 /// A member with this many entries that it cannot drop takes no more.
@@ -48,13 +51,13 @@ const MAX_ENTRIES: usize = 1 << 14;
 
 /// What the council needs to know of the rest of the node.
 pub(crate) struct Circumstances<'a> {
-    /// The seats according to the books, best link first.
+    /// The seats according to the metadata, best link first.
     pub seats: &'a [StationId],
-    /// The newest seal, and the books.
+    /// The newest seal, and the metadata.
     pub chain: &'a Chain,
-    /// How far the books and the model have come.
+    /// How far the metadata and the model have come.
     pub progress: Progress,
-    /// The newest round that the books and every fragment have reached. The log can take them on.
+    /// The newest round that the metadata and every fragment have reached. The log can take them on.
     pub reached: Option<Round>,
     /// The newest round that checkpoints cover.
     pub durable: Option<Round>,
@@ -63,9 +66,9 @@ pub(crate) struct Circumstances<'a> {
     /// On the leader, the members that get their seals from Raft alone, and not along the tree too.
     pub relying: &'a [StationId],
     /// The other members that have found their links too slow.
-    pub others_resting: &'a [StationId],
+    pub others_backing_off: &'a [StationId],
     /// Whether our link has proved too slow for a leader.
-    pub resting: bool,
+    pub backing_off: bool,
 }
 
 pub(crate) struct Council {
@@ -145,7 +148,7 @@ impl Council {
         self.raft.store()
     }
 
-    /// Raft's members, which may differ from the seats in the books for a while.
+    /// Raft's members, which may differ from the seats in the metadata for a while.
     pub fn members(&self) -> impl Iterator<Item = StationId> {
         self.log().applied.members()
     }

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use super::wire::{Body, Progress, Standing};
 use super::{Council, CouncilMessage, send};
 use crate::StationId;
-use crate::effects::Effects;
+use crate::io::effects::Effects;
 
 #[derive(Default)]
 pub(crate) struct Outsider {

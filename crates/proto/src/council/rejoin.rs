@@ -25,8 +25,8 @@ use super::log::{FOUNDING, fresh_log};
 use super::wire::{Base, Body, Position, Progress, Standing};
 use super::witnesses::Witnesses;
 use super::{Circumstances, Council, CouncilMessage, send};
-use crate::effects::Effects;
-use crate::links::BEAT;
+use crate::io::effects::Effects;
+use crate::tree::links::PING_INTERVAL;
 use crate::{File, Micros, Round, SECOND, StationId};
 
 /// More terms than any failing election goes through.
@@ -56,7 +56,7 @@ pub(super) struct Inquiry {
     pub nonce: u64,
     /// The term that the others are being asked to take, or zero while there may be a leader.
     raise_to: u64,
-    /// When that term was chosen, and how far our books had come by then.
+    /// When that term was chosen, and how far our metadata had come by then.
     raised: (Micros, Progress),
     asked_at: Option<Micros>,
     /// When the inquiry began, or last heard of a leader.
@@ -76,7 +76,7 @@ pub(super) struct Inquiry {
 enum Finding {
     /// The highest log has every seal that must be kept.
     Floor(Position),
-    /// Our own books have them, and no log has.
+    /// Our own metadata has them, and no log has.
     Forgotten,
 }
 
@@ -142,7 +142,7 @@ impl Inquiry {
         logs().count() >= majority && logs().all(|last| last == FOUNDING)
     }
 
-    /// Moves the inquiry on, given our own standing among the answers, and how far our books go.
+    /// Moves the inquiry on, given our own standing among the answers, and how far our metadata go.
     /// Slow voters are waited for until `grace` has passed, and seals that a station claims to have for as
     /// long as `awaits_claims` holds.
     fn review(
@@ -350,7 +350,7 @@ impl Council {
         let Rejoin::Asking(inquiry) = &mut self.rejoin else { return };
         inquiry.note(now, self.me, Standing { led: false, ..standing });
         let ours = Progress { term: around.chain.term(), round: around.chain.round() };
-        // Books that go beyond every log know better who sits.
+        // Metadata that go beyond every log know better who sits.
         let mut voters = match inquiry.answers.values().any(|standing| standing.covers(ours)) {
             true => inquiry.latest_voters(),
             false => around.seats.to_vec(),
@@ -385,7 +385,7 @@ impl Council {
             }
             _ => {}
         }
-        if inquiry.asked_at.is_none_or(|at| effects.is_due(now, at + BEAT)) {
+        if inquiry.asked_at.is_none_or(|at| effects.is_due(now, at + PING_INTERVAL)) {
             inquiry.asked_at = Some(now);
             let Inquiry { nonce, raise_to, .. } = *inquiry;
             let body = Body::Rejoin { nonce, raise_to, committed: members.position };

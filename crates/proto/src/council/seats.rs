@@ -1,6 +1,6 @@
 //! Who sits on the council, and how the leader replaces a member that has gone.
 //!
-//! A recruit is first given a seat in the books, so that everyone will accept its signature. Then Raft
+//! A recruit is first given a seat in the metadata, so that everyone will accept its signature. Then Raft
 //! takes it in as a learner, and promotes it when it has caught up. Only then does a dead member go, the
 //! other way.
 
@@ -78,7 +78,7 @@ fn crowding(
 /// The leader's next move.
 pub(super) enum Move {
     Raft(SeatChange),
-    Books(Amendment),
+    Metadata(Amendment),
 }
 
 /// The leader's watch over the other seats.
@@ -107,7 +107,7 @@ impl Watch {
         (tip, settings): (&Chain, &Settings),
         is_alive: &impl Fn(StationId) -> bool,
     ) -> Option<Move> {
-        let seats = &tip.books().council;
+        let seats = &tip.metadata().council;
         self.seats.retain(|id, _| seats.contains(id));
         for &id in seats {
             let matched = progress.get(raft_id(id)).map_or(0, |progress| progress.matched);
@@ -123,7 +123,7 @@ impl Watch {
         let is_away = |seat: &&Seat| now - seat.well_at > AWAY.max(ten_rounds);
         let hurry = self.seats.values().filter(is_away).count() > 1;
         let gone = if hurry { AWAY } else { GONE }.max(ten_rounds);
-        let leaving = &tip.books().mandate.leaving;
+        let leaving = &tip.metadata().admin.leaving;
         // While a member is being replaced, the extra seat is its successor's and no sign of crowding.
         let stays = |(id, seat)| !is_away(&seat) && !leaving.contains_key(id);
         let crowding = crowding(settings, tip.roster(), seats, me, is_alive)
@@ -140,7 +140,7 @@ impl Watch {
         let is_full = well.iter().filter(|id| votes(id)).count() >= size;
         let is_free = |id| !lost.contains(&id) && is_alive(id);
         let recruit = || recruit(settings, tip.roster(), &well, &is_free);
-        // An operator's order waits only until the rest have a majority: there may be no successor.
+        // An operator's command waits only until the rest have a majority: there may be no successor.
         // If there is one, it does not take the council under three voters, where no disk may be lost.
         // A leader that is leaving hands over instead, and the next one removes it.
         let present = |id: &&StationId| votes(id) && (**id == me || self.seats[id].is_heard(now));
@@ -161,12 +161,12 @@ impl Watch {
                 return Some(Move::Raft(SeatChange::Remove(id)));
             }
             let others = seats.iter().copied().filter(|seat| *seat != id);
-            return Some(Move::Books(Amendment::Council(others.collect())));
+            return Some(Move::Metadata(Amendment::Council(others.collect())));
         }
         let mut newcomers = well.iter().filter(|id| !votes(id));
         newcomers.find_map(|id| self.welcome(now, *id, members).map(Move::Raft)).or_else(|| {
             let seats = [seats.clone(), vec![recruit()?]];
-            Some(Move::Books(Amendment::Council(seats.concat())))
+            Some(Move::Metadata(Amendment::Council(seats.concat())))
         })
     }
 

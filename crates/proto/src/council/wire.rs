@@ -8,7 +8,7 @@ use protobuf::{Message as _, ProtobufEnum as _};
 use raft::eraftpb::{self, ConfChange, ConfChangeType, ConfState, EntryType, MessageType};
 use serde::{Deserialize, Serialize};
 
-use crate::replay::Proposal;
+use crate::state::replay::Proposal;
 use crate::{Micros, Round, StationId, encode};
 
 /// A message between members of the council.
@@ -61,7 +61,7 @@ pub(super) struct Standing {
     pub proposed: Vec<StationId>,
     /// The last round in its log, committed or not.
     pub logged: Round,
-    /// How far its books and its model have come.
+    /// How far its metadata and its model have come.
     pub sealed: Progress,
 }
 

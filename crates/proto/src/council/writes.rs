@@ -6,8 +6,8 @@ use raft::eraftpb::{self, MessageType};
 
 use super::Council;
 use super::wire::{Base, Entry, Purpose};
-use crate::effects::Effects;
-use crate::schedule::Recent;
+use crate::io::effects::Effects;
+use crate::pacing::schedule::Recent;
 use crate::{File, Micros, SECOND, Ticket};
 
 /// A member with this many writes that have not finished takes no more entries.

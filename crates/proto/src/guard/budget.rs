@@ -8,11 +8,11 @@
 //! A trusted origin may also save up for a backlog, which has its full weight until the staleness bound.
 //! Savings are kept as a norm, so they still pay for that backlog if the clip falls while it waits.
 //!
-//! [allowance]: crate::Terms::allowance_steps
+//! [allowance]: crate::RoundParams::allowance_steps
 
 use std::collections::BTreeMap;
 
-use crate::{Chain, Entry, Round, StationId, Terms, Verdict};
+use crate::{Chain, Entry, Round, RoundParams, StationId, Verdict};
 
 /// The most sweeps of backlog that a trusted origin may save up for. A longer one drains as it ages.
 const MAX_BACKLOG_SWEEPS: u32 = 32;
@@ -39,14 +39,14 @@ pub(crate) struct Budgets(BTreeMap<StationId, Savings>);
 
 /// What some origins could spend on one round.
 pub(crate) struct Purse {
-    grid: f64,
+    quant_step: f64,
     savings: Vec<(StationId, Savings)>,
 }
 
 impl Purse {
-    /// The greatest norm that it pays for, in grid steps.
+    /// The greatest norm that it pays for, in quantisation steps.
     pub fn steps(&self) -> f64 {
-        self.savings.iter().map(|(_, savings)| savings.saved).sum::<f64>() / self.grid
+        self.savings.iter().map(|(_, savings)| savings.saved).sum::<f64>() / self.quant_step
     }
 }
 
@@ -59,25 +59,29 @@ impl Budgets {
         offers.filter(weighs).map(|offer| offer[0].id.origin)
     }
 
-    /// What `origins` have for `round`, whose terms are `terms`.
+    /// What `origins` have for `round`, whose round parameters are `round_params`.
     pub fn purse(
         &self,
         chain: &Chain,
-        (round, terms): (Round, &Terms),
+        (round, round_params): (Round, &RoundParams),
         origins: impl Iterator<Item = StationId>,
         opening: Opening,
     ) -> Purse {
         let layout = chain.layout();
-        let grid = f64::from(terms.scale.grid);
-        let allowance = grid * terms.allowance_steps(layout.len(layout.fragment_of(round)));
+        let quant_step = f64::from(round_params.scale.quant_step);
+        let allowance =
+            quant_step * round_params.allowance_steps(layout.len(layout.fragment_of(round)));
         let backlog = match opening {
             Opening::Empty => 0.0,
-            Opening::Full => allowance * f64::from(terms.staleness_bound.min(MAX_BACKLOG_SWEEPS)),
+            Opening::Full => {
+                allowance * f64::from(round_params.staleness_bound.min(MAX_BACKLOG_SWEEPS))
+            }
         };
         // Each fragment is clipped alone, so a sweep's earnings come once for each of its rounds.
-        let most = f64::from(layout.fragments) * (f64::from(terms.cap).max(allowance) + backlog);
+        let most =
+            f64::from(layout.fragments) * (f64::from(round_params.cap).max(allowance) + backlog);
         let savings = |origin| {
-            let account = chain.books().ledger.account(origin);
+            let account = chain.metadata().ledger.account(origin);
             let sealed = account.map_or(Round(0), |account| account.last_round);
             let unknown = Savings { round: sealed, saved: 0.0, limit: 0.0 };
             let known = self.0.get(&origin).filter(|known| known.round >= sealed);
@@ -90,7 +94,7 @@ impl Budgets {
             let earned = allowance * round.since(before.round) as f64;
             (origin, Savings { round, saved: (before.saved + earned + gift).min(limit), limit })
         };
-        Purse { grid, savings: origins.map(savings).collect() }
+        Purse { quant_step, savings: origins.map(savings).collect() }
     }
 
     /// Has an origin's next purse opened afresh, as a new parent opens it.

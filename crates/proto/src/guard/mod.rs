@@ -5,13 +5,13 @@
 //! is an offence, and repeated offences lead to quarantine.
 
 mod budget;
-mod conduct;
+mod poisoning_detector;
 mod quarantine;
-mod scrutiny;
+mod rate_limiter;
 mod sponsors;
 
 pub(crate) use budget::{Budgets, Opening};
-pub(crate) use conduct::{Conduct, Request};
+pub(crate) use poisoning_detector::Offer;
 pub(crate) use quarantine::Quarantines;
-pub(crate) use scrutiny::Offer;
+pub(crate) use rate_limiter::{RateLimiter, Request};
 pub use sponsors::Sponsors;

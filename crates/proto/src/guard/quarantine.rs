@@ -1,6 +1,6 @@
 //! The leader's part in quarantine: it turns the branches' accusations into amendments.
 //!
-//! Quarantine is in the books, so it is in every station's record, and a change of parent does not
+//! Quarantine is in the metadata, so it is in every station's record, and a change of parent does not
 //! end it. It loses nothing: the station's updates wait in its log, as if it were cut off.
 
 use std::collections::BTreeMap;
@@ -43,7 +43,7 @@ impl Quarantines {
                 amendments.push(Amendment::Quarantine(station));
             }
         }
-        for &station in &tip.books().quarantined {
+        for &station in &tip.metadata().quarantined {
             let inherited = History { times: 1, earliest_release: now, accused_at: now };
             let history = self.0.entry(station).or_insert(inherited);
             if now - history.accused_at > QUIET && (stopped || now >= history.earliest_release) {

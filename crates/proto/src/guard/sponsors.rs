@@ -18,7 +18,7 @@ use crate::{Round, StationId};
 /// `ROUNDS_PER_MOVE` rounds that pass.
 const FREE_MOVES: u64 = 8;
 const ROUNDS_PER_MOVE: u64 = 64;
-/// How long every leaf is tied after a spoiled sum. Liars can spoil sums for about one loop in this
+/// How long every leaf is tied after a spoiled sum. Liars can spoil sums for about one commit latency in this
 /// time, however many of them there are.
 const ALARM_ROUNDS: u64 = 1024;
 
@@ -31,7 +31,7 @@ struct Sponsor {
     paid_by: Round,
 }
 
-/// The part of the books that names each partly trusted station's parent.
+/// The part of the metadata that names each partly trusted station's parent.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sponsors {
     of: BTreeMap<StationId, Sponsor>,

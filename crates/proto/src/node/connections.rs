@@ -1,8 +1,8 @@
 //! Inputs from the network: connections that open and close, and which job each message goes to.
 
 use super::Node;
-use crate::children::Guest;
 use crate::guard::Request;
+use crate::relay::children::Guest;
 use crate::{Link, Message, Micros, Rejection};
 
 impl Node {
@@ -63,7 +63,7 @@ impl Node {
             self.reject(link, reason);
         }
         if let Link::Out(peer) = link {
-            self.uplink.shunned.add_liar(self.now, peer);
+            self.uplink.backoffs.add_liar(self.now, peer);
             // The edge's tallies can no longer be relied on.
             if self.uplink.parent().is_some_and(|parent| parent.station == peer) {
                 self.change_parent(None, "the parent sent something wrong");
@@ -77,7 +77,9 @@ impl Node {
         }
         match (link, message) {
             (_, Message::Epoch(epoch)) => self.on_epoch(link, epoch),
-            (_, Message::Correction(excerpt)) => self.on_correction(link.peer(), *excerpt),
+            (_, Message::Correction(sealed_metadata)) => {
+                self.on_correction(link.peer(), *sealed_metadata)
+            }
             _ if !self.shares_epoch(link) => Ok(()),
             (Link::In(peer), Message::Ping(ping)) => self.on_ping(peer, ping),
             (Link::In(peer), Message::Attach { edge, round }) => self.on_attach(peer, edge, round),
@@ -85,32 +87,32 @@ impl Node {
             (Link::In(peer), Message::Want { edge, fragment, have }) => {
                 self.on_want(peer, edge, fragment, have)
             }
-            (Link::In(_), Message::WantBooks) => {
-                self.on_want_books(link);
+            (Link::In(_), Message::WantMetadata) => {
+                self.on_want_metadata(link);
                 Ok(())
             }
             (Link::In(peer), Message::Delivered { edge, round }) => {
                 self.on_delivered(peer, edge, round);
                 Ok(())
             }
-            (Link::Out(peer), Message::Pulse(pulse)) => self.on_pulse(peer, pulse),
+            (Link::Out(peer), Message::Heartbeat(heartbeat)) => self.on_heartbeat(peer, heartbeat),
             (Link::Out(peer), Message::Parcel(parcel)) => self.on_outward_parcel(peer, parcel),
             (
                 Link::Out(peer),
                 Message::Sealed { edge, .. }
-                | Message::Books { edge, .. }
-                | Message::Image { edge, .. },
+                | Message::Metadata { edge, .. }
+                | Message::Snapshot { edge, .. },
             ) if !self.is_parent(peer, edge) => Ok(()),
             (Link::Out(_), Message::Sealed { sent_at, seal, remainder, .. }) => {
                 self.on_sealed(sent_at, seal, remainder)
             }
-            (Link::Out(peer), Message::Books { seal, books, .. }) => {
-                self.on_books(peer, seal, *books)
+            (Link::Out(peer), Message::Metadata { seal, metadata, .. }) => {
+                self.on_metadata(peer, seal, *metadata)
             }
-            (Link::Out(_), Message::Image { fragment, tensors, .. }) => {
-                self.on_image(fragment, &tensors)
+            (Link::Out(_), Message::Snapshot { fragment, tensors, .. }) => {
+                self.on_snapshot(fragment, &tensors)
             }
-            (_, Message::Census(message)) => self.on_census(link, message),
+            (_, Message::Telemetry(message)) => self.on_telemetry(link, message),
             (_, Message::Council(message)) => self.on_council(link.peer(), message),
             _ => Err(Rejection::Forbidden("a message that does not go in that direction")),
         }

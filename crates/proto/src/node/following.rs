@@ -5,12 +5,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use super::Node;
-use crate::replay::{Failure, Proposal, Replay, Replayed};
-use crate::replica::{Fragment, Sealed};
-use crate::strain::Route;
+use crate::state::replay::{Failure, Proposal, Replay, Replayed};
+use crate::state::replica::{Fragment, Sealed};
+use crate::tree::congestion::Route;
 use crate::{
-    Amendment, Books, Chain, EdgeId, Entry, Event, Excerpt, FragmentId, Halt, Link, Message,
-    Micros, Packed, Rejection, Remainder, Round, Seal, StationId, Vector,
+    Amendment, Chain, EdgeId, Entry, Event, FragmentId, Halt, Link, Message, Metadata, Micros,
+    Packed, Rejection, Remainder, Round, Seal, SealedMetadata, StationId, Vector,
 };
 
 /// A round's whole sum, with its coded form if it came that way.
@@ -64,10 +64,10 @@ impl Node {
     pub(super) fn time_seal(&mut self, sent_at: Micros, bytes: usize, route: Route) {
         // A synchronous step's sums all queue at once, on any link.
         if !self.is_in_lockstep() {
-            self.strain.gauge.note_seal(self.now, sent_at);
+            self.congestion.gauge.note_seal(self.now, sent_at);
             let planned = (8.0 * bytes as f32 / self.plan.bottleneck_mbit()) as Micros;
             let childless = self.children.iter().next().is_none();
-            self.strain.review(self.now, route, (planned, self.period()), childless);
+            self.congestion.review(self.now, route, (planned, self.period()), childless);
         }
     }
 
@@ -107,7 +107,7 @@ impl Node {
                 self.halt(Halt::Corrupt(part));
                 return Ok(());
             }
-            // The books do not vouch for our copy, which may be of a history that was given up.
+            // The metadata does not vouch for our copy, which may be of a history that was given up.
             Err(Failure::Diverged(_)) if is_unconfirmed => {
                 self.replica.set_aside(id);
                 self.asked.remove(&id);
@@ -178,7 +178,7 @@ impl Node {
         let reshapes = |amendment| {
             !matches!(
                 amendment,
-                &Amendment::Terms(_) | &Amendment::Sponsor { .. } | &Amendment::Alarm
+                &Amendment::RoundParams(_) | &Amendment::Sponsor { .. } | &Amendment::Alarm
             )
         };
         if seal.amendments.iter().any(reshapes) {
@@ -186,58 +186,67 @@ impl Node {
         }
     }
 
-    pub(super) fn on_books(
+    pub(super) fn on_metadata(
         &mut self,
         peer: StationId,
         seal: Arc<Seal>,
-        books: Books,
+        metadata: Metadata,
     ) -> Result<(), Rejection> {
         if seal.round <= self.chain.round() {
             return Ok(());
         }
         // A leader that is leaving has only its own word for having been trusted, unless our roster
-        // says so. That is no offence, but we must wait for its successor's books.
+        // says so. That is no offence, but we must wait for its successor's metadata.
         let (signer, roster) = (seal.signer, self.chain.roster());
-        if books.mandate.leaving.contains_key(&signer) && !roster.is_trusted(signer) {
+        if metadata.admin.leaving.contains_key(&signer) && !roster.is_trusted(signer) {
             if self.uplink.parent().is_some_and(|parent| parent.station == peer) {
-                let reason = "the parent's books cannot be checked yet";
-                self.uplink.shunned.add(self.now, peer, Some(reason));
+                let reason = "the parent's metadata cannot be checked yet";
+                self.uplink.backoffs.add(self.now, peer, Some(reason));
                 self.change_parent(None, reason);
             }
             return Ok(());
         }
-        let excerpt = Excerpt { seal, books };
-        excerpt.check(self.chain.books(), &*self.keys)?;
-        if excerpt.books.mandate.epoch() != self.chain.books().mandate.epoch() {
+        let sealed_metadata = SealedMetadata { seal, metadata };
+        sealed_metadata.check(self.chain.metadata(), &*self.keys)?;
+        if sealed_metadata.metadata.admin.epoch() != self.chain.metadata().admin.epoch() {
             return Err(Rejection::Mismatch("the epoch of the connection"));
         }
-        if !self.is_continued_by(&excerpt) {
-            return self.on_other_history(peer, excerpt);
+        if !self.is_continued_by(&sealed_metadata) {
+            return self.on_other_history(peer, sealed_metadata);
         }
         // Another leader may have sealed the same updates again, in other rounds.
-        if excerpt.seal.term != self.chain.term() {
+        if sealed_metadata.seal.term != self.chain.term() {
             self.replica.doubt_beyond(self.chain.stable());
         }
-        self.chain = Chain::resume(self.chain.layout().clone(), excerpt.seal, excerpt.books)?;
+        self.chain = Chain::resume(
+            self.chain.layout().clone(),
+            sealed_metadata.seal,
+            sealed_metadata.metadata,
+        )?;
         (self.applied_at, self.progress_at) = (self.now, self.now);
         self.effects.event(Event::Restored { round: self.chain.round(), from: Some(peer) });
         self.relay.close(self.chain.round());
         self.outbox.settle_after_jump(&self.chain, false, &mut self.effects);
-        self.strain.note_jump(self.period());
+        self.congestion.note_jump(self.period());
         self.asked.clear();
         self.replan();
         Ok(())
     }
 
-    pub(super) fn on_image(&mut self, id: FragmentId, tensors: &[Bytes]) -> Result<(), Rejection> {
-        let mark = self.chain.books().marks.get(id.index());
-        let mark = mark.ok_or(Rejection::Malformed("an image of no fragment"))?;
+    pub(super) fn on_snapshot(
+        &mut self,
+        id: FragmentId,
+        tensors: &[Bytes],
+    ) -> Result<(), Rejection> {
+        let mark = self.chain.metadata().marks.get(id.index());
+        let mark = mark.ok_or(Rejection::Malformed("a snapshot of no fragment"))?;
         if self.replica.current(&self.chain, id).is_none() {
             let fragment = Fragment::from_tensors(mark.round, tensors, self.chain.layout().len(id));
             let fragment = fragment.filter(|fragment| fragment.digest == mark.state);
-            let fragment = fragment.ok_or(Rejection::Mismatch("the books' digest of the state"))?;
+            let fragment =
+                fragment.ok_or(Rejection::Mismatch("the metadata' digest of the state"))?;
             self.effects.require(self.replica.replaced(id).map_or(Ok(()), Fragment::verify));
-            self.replica.check_image(id, &fragment, self.chain.books().mandate.epoch())?;
+            self.replica.check_snapshot(id, &fragment, self.chain.metadata().admin.epoch())?;
             self.replica.set(&self.chain, id, fragment);
             self.progress_at = self.now;
         }

@@ -2,24 +2,26 @@
 
 use super::Node;
 use crate::guard::{Budgets, Offer, Opening, Request};
-use crate::outbox::MAX_OFFERED;
-use crate::relay::{Source, Sum};
-use crate::{Amendment, Entry, Link, Message, Parcel, Rejection, Round, Seal, StationId, Terms};
+use crate::origin::outbox::MAX_OFFERED;
+use crate::relay::sums::{Source, Sum};
+use crate::{
+    Amendment, Entry, Link, Message, Parcel, Rejection, Round, RoundParams, Seal, StationId,
+};
 
 impl Node {
     /// Records a message that no honest station would have sent.
     pub(super) fn reject(&mut self, link: Link, reason: Rejection) {
-        // With corrupt books we would take honest messages for wrong ones.
+        // With corrupt metadata we would take honest messages for wrong ones.
         self.effects.require(self.chain.verify());
         self.effects.reject(link.peer(), reason);
-        self.conduct.note_offence(self.now, link, self.period());
+        self.rate_limiter.note_offence(self.now, link, self.period());
     }
 
     /// Whether to carry out a request. A partly trusted station that floods us is hung up on.
     pub(super) fn admit(&mut self, link: Link, request: Request) -> bool {
         let Link::In(peer) = link else { return true };
         let admitted = self.chain.roster().is_trusted(peer)
-            || self.conduct.admit(self.now, peer, request, self.period());
+            || self.rate_limiter.admit(self.now, peer, request, self.period());
         if !admitted {
             self.reject(link, Rejection::Forbidden("a flood of messages or connections"));
             self.children.guests.remove(&peer);
@@ -30,7 +32,7 @@ impl Node {
 
     /// Whether a child's parcels are checked and then dropped, however good they are.
     pub(super) fn is_barred(&self, child: StationId) -> bool {
-        self.chain.is_quarantined(child) || self.conduct.accuses(self.now, child)
+        self.chain.is_quarantined(child) || self.rate_limiter.accuses(self.now, child)
     }
 
     /// Checks that a neighbour may offer the updates that its parcel names.
@@ -42,7 +44,7 @@ impl Node {
         }
         // An update is offered again only after its last round has been sealed without it.
         // A relay cannot answer for a leaf, which may have offered it through another parent too.
-        let (ledger, roster) = (&self.chain.books().ledger, self.chain.roster());
+        let (ledger, roster) = (&self.chain.metadata().ledger, self.chain.roster());
         let mut vouched = ids().filter(|id| id.origin == peer || roster.is_trusted(id.origin));
         if parcel.round > self.chain.round() && vouched.any(|id| ledger.contains(id)) {
             return Err(Rejection::Forbidden("an offer of an update that is sealed already"));
@@ -52,20 +54,20 @@ impl Node {
 
     /// The leader is told of a leaf that uses a parent other than its sponsor.
     pub(super) fn note_child(&mut self, child: StationId) {
-        let sponsor = self.chain.books().sponsors.of(child);
+        let sponsor = self.chain.metadata().sponsors.of(child);
         if !self.chain.roster().is_trusted(child) && sponsor != Some(self.me) {
-            self.conduct.note_adoption(self.now, child);
+            self.rate_limiter.note_adoption(self.now, child);
         }
     }
 
     /// Looks at why a relay's sum could not be held. A repair can bring a whole branch's sum twice.
     /// If only partly trusted stations' updates came twice, they will have used two parents.
     pub(super) fn look_for_double_offers(&mut self, from: StationId, round: Round, sum: &[Entry]) {
-        let (ledger, roster) = (&self.chain.books().ledger, self.chain.roster());
+        let (ledger, roster) = (&self.chain.metadata().ledger, self.chain.roster());
         let is_trusted = |entry: &&Entry| roster.is_trusted(entry.id.origin);
         let of_trusted: Vec<_> = sum.iter().filter(is_trusted).copied().collect();
         if roster.is_trusted(from) && !self.relay.clashes(round, &of_trusted, ledger) {
-            self.conduct.note_spoiled_sum(self.now);
+            self.rate_limiter.note_spoiled_sum(self.now);
         }
     }
 
@@ -76,13 +78,13 @@ impl Node {
         for amendment in &seal.amendments {
             match *amendment {
                 Amendment::Sponsor { leaf, sponsor } if sponsor == me => {
-                    self.conduct.settle_adoption(leaf);
+                    self.rate_limiter.settle_adoption(leaf);
                 }
                 _ => {}
             }
         }
         self.relay.withhold(|child, manifest| {
-            let is_sealed = |entry: &Entry| chain.books().ledger.contains(entry.id);
+            let is_sealed = |entry: &Entry| chain.metadata().ledger.contains(entry.id);
             !chain.roster().is_trusted(child)
                 && (!chain.may_take(me, child) || manifest.iter().any(is_sealed))
         });
@@ -92,7 +94,7 @@ impl Node {
     pub(super) fn hold_within_budget(
         &mut self,
         child: StationId,
-        round: (Round, &Terms),
+        round: (Round, &RoundParams),
         sum: Sum,
     ) -> bool {
         if self.genesis.settings.norm_bound.is_infinite() {
@@ -116,25 +118,26 @@ impl Node {
     fn scrutinise(
         &mut self,
         child: StationId,
-        (round, terms): (Round, &Terms),
+        (round, round_params): (Round, &RoundParams),
         sum: &Sum,
         norm_steps: f64,
     ) {
         let is_own = matches!(*sum.manifest, [entry] if entry.id.origin == child);
         let (layout, period) = (self.chain.layout(), self.period());
         let fragment = layout.fragment_of(round);
-        let is_studied =
-            is_own && self.genesis.settings.scrutiny && !self.chain.roster().is_trusted(child);
+        let is_studied = is_own
+            && self.genesis.settings.poisoning_detector
+            && !self.chain.roster().is_trusted(child);
         let Some(sealed) = self.replica.get(fragment).filter(|_| is_studied) else { return };
         let offer = Offer {
             fragment: fragment.0,
             sweep: layout.age(Round(0), round).into(),
             values: &sum.vector.0,
             weights: sealed.params.weights(),
-            clips: (norm_steps / terms.clip_steps(sum.vector.0.len())) as f32,
-            own_clips: self.sample.norm / terms.scale.clip,
+            clips: (norm_steps / round_params.clip_steps(sum.vector.0.len())) as f32,
+            own_clips: self.sample.norm / round_params.scale.clip,
         };
-        if self.conduct.convicts(self.now, child, &offer, period) {
+        if self.rate_limiter.convicts(self.now, child, &offer, period) {
             self.effects
                 .reject(child, Rejection::Forbidden("heavy updates that keep pushing uphill"));
         }
@@ -143,14 +146,14 @@ impl Node {
     /// Makes our own offer. It keeps within the budget that our parent keeps for us, so that a long
     /// backlog drains steadily rather than be dropped.
     pub(super) fn offer_within_budget(&mut self, round: Round) -> Option<Sum> {
-        let terms = self.chain.terms(round)?;
+        let round_params = self.chain.round_params(round)?;
         if self.genesis.settings.norm_bound.is_infinite() {
             return self.outbox.offer(round, &self.chain, f64::INFINITY, &mut self.effects);
         }
         let trusted = self.chain.roster().is_trusted(self.me);
         let opening = if trusted { Opening::Full } else { Opening::Empty };
         let purse =
-            self.budgets.purse(&self.chain, (round, &terms), [self.me].into_iter(), opening);
+            self.budgets.purse(&self.chain, (round, &round_params), [self.me].into_iter(), opening);
         let sum = self.outbox.offer(round, &self.chain, purse.steps(), &mut self.effects)?;
         // The parent takes no note of an offer that is all refusals, so neither do we.
         if Budgets::payers(&sum.manifest).next().is_some() {
@@ -165,7 +168,7 @@ impl From<&Message> for Request {
         match message {
             Message::Parcel(_) => Request::Parcel,
             Message::Want { .. } => Request::Fragment,
-            Message::Attach { .. } | Message::WantBooks => Request::Edge,
+            Message::Attach { .. } | Message::WantMetadata => Request::Edge,
             _ => Request::Message,
         }
     }

@@ -5,18 +5,18 @@ use rand::Rng;
 
 use super::Node;
 use super::following::Whole;
+use crate::council::sealer::{Desk, MAX_WINDOW, Sealer};
+use crate::council::table::Summary;
 use crate::council::{Circumstances, Council, Progress};
 use crate::guard::Quarantines;
-use crate::links::BEAT;
-use crate::replay::Proposal;
-use crate::sealer::{Desk, MAX_WINDOW, Sealer};
-use crate::steward::Steward;
-use crate::strain::Route;
-use crate::table::Summary;
-use crate::vouchers;
+use crate::state::certificates;
+use crate::state::replay::Proposal;
+use crate::tree::congestion::Route;
+use crate::tree::links::PING_INTERVAL;
+use crate::tree::rebalancer::Rebalancer;
 use crate::{
-    Amendment, Corruption, CouncilMessage, Event, Micros, Order, Rejection, Report, Round, SECOND,
-    Seal, StationId,
+    AdminCommand, Amendment, Corruption, CouncilMessage, Event, Micros, Rejection, Report, Round,
+    SECOND, Seal, StationId,
 };
 
 /// A station whose trainer has given no norm this long after it could start is taken to be only a relay.
@@ -27,11 +27,11 @@ pub(super) struct Leadership {
     term: u64,
     /// There is none until the chain has every seal of the earlier terms.
     sealer: Option<Sealer>,
-    steward: Steward,
+    rebalancer: Rebalancer,
     /// After a pause, someone else may lead. That is ruled out once this round has committed.
     in_doubt_until: Round,
-    /// The operator's order, until the next seal.
-    pub order: Option<Order>,
+    /// The operator's command, until the next seal.
+    pub command: Option<AdminCommand>,
     quarantines: Quarantines,
 }
 
@@ -49,8 +49,9 @@ impl Node {
         if let Some(Leadership { sealer: Some(sealer), in_doubt_until, .. }) = &mut self.leadership
         {
             // A leader that stalls in every round must still be believed now and then. And before the
-            // first terms nobody has offered anything.
-            if self.chain.round() >= *in_doubt_until && sealer.tip().latest_terms().is_some() {
+            // first round parameters nobody has offered anything.
+            if self.chain.round() >= *in_doubt_until && sealer.tip().latest_round_params().is_some()
+            {
                 *in_doubt_until = sealer.tip().round() + 1;
             }
         }
@@ -62,7 +63,7 @@ impl Node {
         message: CouncilMessage,
     ) -> Result<(), Rejection> {
         if !self.chain.roster().is_trusted(peer) {
-            // No offence: its books or ours may be from before a change in its trust.
+            // No offence: its metadata or ours may be from before a change in its trust.
             let reason = Rejection::Forbidden("council business from a partly trusted station");
             self.effects.reject(peer, reason);
             return Ok(());
@@ -72,10 +73,10 @@ impl Node {
             self.time_seal(sent_at, bytes, Route::Raft);
         }
         // If most members stop hearing a leader that they have caught out, they elect another.
-        if message.claims_the_lead() && self.conduct.has_offended(self.now, peer) {
+        if message.claims_the_lead() && self.rate_limiter.has_offended(self.now, peer) {
             return Ok(());
         }
-        let (seated, progress) = (self.chain.books().council.contains(&peer), self.progress());
+        let (seated, progress) = (self.chain.metadata().council.contains(&peer), self.progress());
         match &mut self.council {
             Some(council) if seated || council.members().any(|member| member == peer) => {
                 council.handle_message(self.now, peer, message, &mut self.effects);
@@ -97,33 +98,43 @@ impl Node {
         self.take_or_leave_seat();
         // A synchronous step's sums all queue at once, on any link.
         if self.council.as_ref().is_some_and(Council::has_lost_pace) && !self.is_in_lockstep() {
-            self.strain.rest(self.now);
+            self.congestion.back_off(self.now);
         }
         let progress = self.council.as_ref().map(|_| self.progress());
         self.uplink.donors.clear();
         if let Some((council, progress)) = self.council.as_mut().zip(progress) {
             self.uplink.donors.extend(council.donors());
             let roster = self.chain.roster();
-            let mut seats = self.chain.books().council.clone();
+            let mut seats = self.chain.metadata().council.clone();
             seats.sort_by(|a, b| roster.link_mbit(*b).total_cmp(&roster.link_mbit(*a)));
-            let rests = |id: &StationId| {
-                self.links.answer(*id).is_some_and(|a| a.pulse.strained && !a.pulse.serving)
+            let backs_off = |id: &StationId| {
+                self.links
+                    .answer(*id)
+                    .is_some_and(|a| a.heartbeat.congested && !a.heartbeat.serving)
             };
-            let others_resting: Vec<_> = seats.iter().copied().filter(rests).collect();
-            if 2 * (others_resting.len() + usize::from(self.strain.is_resting(self.now)))
+            let others_backing_off: Vec<_> = seats.iter().copied().filter(backs_off).collect();
+            if 2 * (others_backing_off.len()
+                + usize::from(self.congestion.is_backing_off(self.now)))
                 > seats.len()
             {
-                self.strain.carry_on(self.now);
+                self.congestion.carry_on(self.now);
             }
-            let resting = self.strain.is_resting(self.now) && seats.len() > 1;
+            let backing_off = self.congestion.is_backing_off(self.now) && seats.len() > 1;
             let mut round_trips = Vec::new();
             for peer in seats.iter().copied().chain(council.members()).filter(|id| *id != self.me) {
                 // The members' pings alone could fill a failing link.
-                let is_strained = resting || others_resting.contains(&peer);
-                self.links.want(self.now, peer, if is_strained { 10 * BEAT } else { 2 * BEAT });
+                let is_congested = backing_off || others_backing_off.contains(&peer);
+                self.links.want(
+                    self.now,
+                    peer,
+                    if is_congested { 10 * PING_INTERVAL } else { 2 * PING_INTERVAL },
+                );
                 round_trips.extend(self.links.round_trip(peer));
             }
-            council.witnesses().iter().for_each(|id| self.links.want(self.now, *id, 2 * BEAT));
+            council
+                .witnesses()
+                .iter()
+                .for_each(|id| self.links.want(self.now, *id, 2 * PING_INTERVAL));
             round_trips.sort_unstable();
             let round_trip = round_trips
                 .get(round_trips.len() * 2 / 3)
@@ -149,8 +160,8 @@ impl Node {
                     durable,
                     round_trip: round_trip + self.genesis.settings.busy_time(),
                     relying: &relying,
-                    others_resting: &others_resting,
-                    resting,
+                    others_backing_off: &others_backing_off,
+                    backing_off,
                 },
                 &mut self.effects,
             );
@@ -161,13 +172,13 @@ impl Node {
     }
 
     fn take_or_leave_seat(&mut self) {
-        let seated = self.chain.books().council.contains(&self.me);
+        let seated = self.chain.metadata().council.contains(&self.me);
         if seated && self.council.is_none() {
             let (records, nonce) = (std::mem::take(&mut self.outsider).records, self.rng.random());
             self.council =
                 Some(Council::new(self.now, self.me, nonce, &records, &mut self.effects));
         }
-        // Books that are older than the log may simply not know of the seat yet.
+        // Metadata that are older than the log may simply not know of the seat yet.
         let round = self.chain.round();
         if let Some(council) = self.council.take_if(|c| !seated && round >= c.committed_round()) {
             self.outsider = council.leave(&mut self.effects);
@@ -190,7 +201,7 @@ impl Node {
         }
     }
 
-    /// After a restart, the books or a fragment may be ahead of what the log knows to be committed. Until
+    /// After a restart, the metadata or a fragment may be ahead of what the log knows to be committed. Until
     /// they meet, nobody can catch up from us, and the next commit may be waiting for just that.
     fn reconcile_with_log(&mut self) {
         let council = self.council.as_ref().filter(|_| !self.replica.is_whole(&self.chain));
@@ -210,8 +221,8 @@ impl Node {
         for (round, bytes) in proposals {
             let fragment_lags =
                 has_head && round <= self.chain.round() && self.replica.awaits(round);
-            let books_lag = round == self.chain.round() + 1 && Some(round) <= newest;
-            if fragment_lags || books_lag {
+            let metadata_lag = round == self.chain.round() + 1 && Some(round) <= newest;
+            if fragment_lags || metadata_lag {
                 self.apply_proposal(round, &bytes);
             }
         }
@@ -240,9 +251,9 @@ impl Node {
             self.leadership = term.map(|term| Leadership {
                 term,
                 sealer: None,
-                steward: Steward::default(),
+                rebalancer: Rebalancer::default(),
                 in_doubt_until: Round(0),
-                order: None,
+                command: None,
                 quarantines: Quarantines::default(),
             });
             self.effects.event(Event::Leading(term.is_some()));
@@ -252,7 +263,7 @@ impl Node {
                 // Entries that still wait are of no use, and may be why we no longer lead.
                 self.links.hang_up_backlogged(self.now, &mut self.effects);
             }
-            self.pulse_everyone();
+            self.send_heartbeats();
         }
         let (Some(leadership), Some(council)) = (&mut self.leadership, &self.council) else {
             return;
@@ -267,16 +278,16 @@ impl Node {
             None if council.is_established() && council.committed_round() == self.chain.round() => {
                 leadership.sealer =
                     Some(Sealer::new(self.now, &self.chain, self.applied_at, self.schedule));
-                self.pulse_everyone();
+                self.send_heartbeats();
             }
             None => {}
         }
     }
 
     /// Tells everyone connected of a change, rather than have them wait for their next ping.
-    fn pulse_everyone(&mut self) {
+    fn send_heartbeats(&mut self) {
         for peer in self.children.guests.keys().copied().collect::<Vec<_>>() {
-            self.send_pulse(peer, None);
+            self.send_heartbeat(peer, None);
         }
     }
 
@@ -300,12 +311,12 @@ impl Node {
         self.refresh_row();
         let (report, summary) = (self.report(), self.summary());
         if !self.may_seal(&summary) {
-            let until = self.now + BEAT / 5;
+            let until = self.now + PING_INTERVAL / 5;
             self.sealer_mut().into_iter().for_each(|sealer| sealer.postpone(until));
             return;
         }
         let mut amendments = self.amendments(&report, &summary);
-        amendments.extend(self.ordered_amendment());
+        amendments.extend(self.commanded_amendment());
         let term = self.leadership.as_ref().map_or(0, |leadership| leadership.term);
         let stable = self.stable_round(term);
         let (Some(Leadership { sealer: Some(sealer), .. }), Some(council)) =
@@ -341,10 +352,11 @@ impl Node {
     /// A council that can reach under a third of the roster would train on those stations' data alone,
     /// and make everyone else's updates stale. Once training is over, what is left drains regardless.
     fn may_seal(&self, summary: &Summary) -> bool {
-        // An order goes through in any case: it may be the one that removes the missing stations.
-        let ordered = self.leadership.as_ref().is_some_and(|leadership| leadership.order.is_some());
+        // A command goes through in any case: it may be the one that removes the missing stations.
+        let commanded =
+            self.leadership.as_ref().is_some_and(|leadership| leadership.command.is_some());
         self.sealer().is_some_and(|sealer| {
-            let in_reach = ordered || 3 * summary.reach >= self.chain.roster().size();
+            let in_reach = commanded || 3 * summary.reach >= self.chain.roster().size();
             let in_flight = sealer.tip().round().since(self.chain.round());
             in_flight < MAX_WINDOW / 4
                 && (in_reach || sealer.is_overtime(self.now, &self.genesis.settings))
@@ -353,31 +365,31 @@ impl Node {
 
     fn amendments(&mut self, report: &Report, summary: &Summary) -> Vec<Amendment> {
         let recent_rounds = (10 * SECOND / self.period()).max(2) as u64;
-        let (Some(Leadership { sealer: Some(sealer), steward, quarantines, .. }), Some(council)) =
+        let (Some(Leadership { sealer: Some(sealer), rebalancer, quarantines, .. }), Some(council)) =
             (&mut self.leadership, &mut self.council)
         else {
             return Vec::new();
         };
         let tip = sealer.tip();
         let is_alive = |id| {
-            let account = tip.books().ledger.account(id);
+            let account = tip.metadata().ledger.account(id);
             self.children.guests.contains_key(&id)
                 || account
                     .is_some_and(|account| tip.round().since(account.last_round) < recent_rounds)
         };
-        let mut amendments = steward.review(self.now, (tip, &self.plan), report, is_alive);
+        let mut amendments = rebalancer.review(self.now, (tip, &self.plan), report, is_alive);
         let stopped = !sealer.is_coasting(self.now, &self.genesis.settings, &summary.survey);
         amendments.extend(quarantines.review(self.now, tip, &report.accused, stopped));
-        // Seats change one at a time, each in the books before the next is thought of.
-        if tip.books().council == self.chain.books().council
-            && tip.books().mandate == self.chain.books().mandate
+        // Seats change one at a time, each in the metadata before the next is thought of.
+        if tip.metadata().council == self.chain.metadata().council
+            && tip.metadata().admin == self.chain.metadata().admin
         {
-            let is_fit = |id| is_alive(id) && !tip.books().benched.contains(&id);
+            let is_fit = |id| is_alive(id) && !tip.metadata().demoted.contains(&id);
             let change = council.review_seats(self.now, (tip, &self.genesis.settings), &is_fit);
             if let Some(Amendment::Council(seats)) = &change {
-                amendments.extend(vouchers::for_newcomers(
+                amendments.extend(certificates::for_newcomers(
                     seats,
-                    tip.books(),
+                    tip.metadata(),
                     self.me,
                     &*self.keys,
                 ));

@@ -5,13 +5,13 @@
 //! once. With several fragments the rounds follow each other up and down the tree, as a pipelined
 //! all-reduce. A station that dies, stalls or is catching up is not waited for.
 //!
-//! The first sweep is empty, and only announces the terms. When the run's time is up, the usual rules
+//! The first sweep is empty, and only announces the round parameters. When the run's time is up, the usual rules
 //! take over and drain what is left.
 
 use std::ops::RangeInclusive;
 
 use super::Node;
-use crate::{Cut, EdgeId, Link, Message, Micros, Output, Round, StationId};
+use crate::{EdgeId, Flush, Link, Message, Micros, Output, Round, StationId};
 
 /// A large model's fragments are cut as the disk takes them, so that the first are on their way
 /// while the rest are still being coded.
@@ -22,8 +22,8 @@ const MOST_LOGGING: u64 = 2;
 pub(super) struct Barrier {
     /// The last sweep for which the trainer has stepped.
     stepped: u64,
-    /// The last rounds for which an update has been cut, and offered.
-    cut: Round,
+    /// The last rounds for which an update has been flushed, and offered.
+    flush: Round,
     offered: Round,
     /// The last round that the parent has been told is complete here.
     told: Option<(EdgeId, Round)>,
@@ -77,23 +77,24 @@ impl Node {
         let (layout, mut logging) = (self.chain.layout().clone(), 0);
         for round in self.step_rounds().map(Round) {
             let fragment = layout.fragment_of(round);
-            if round > self.barrier.cut {
+            if round > self.barrier.flush {
                 if layout.is_large() && logging >= MOST_LOGGING {
                     return;
                 }
-                let terms = self.chain.terms(round).filter(|_| self.outbox.has_room(&layout));
-                self.effects.extend(terms.map(|terms| {
-                    let cap = terms.cap_steps(self.chain.roster().size()) as f32 / 2.0;
-                    let scale = terms.scale;
-                    Output::Cut(Cut {
+                let round_params =
+                    self.chain.round_params(round).filter(|_| self.outbox.has_room(&layout));
+                self.effects.extend(round_params.map(|round_params| {
+                    let cap = round_params.cap_steps(self.chain.roster().size()) as f32 / 2.0;
+                    let scale = round_params.scale;
+                    Output::Flush(Flush {
                         fragment,
-                        mass: 1.0,
+                        weight: 1.0,
                         backlog: 0,
                         scale,
-                        cap: cap * scale.grid,
+                        cap: cap * scale.quant_step,
                     })
                 }));
-                (self.barrier.cut, logging) = (round, logging + 1);
+                (self.barrier.flush, logging) = (round, logging + 1);
             } else if logging > 0 || self.outbox.is_logging(fragment) {
                 logging += 1;
             } else if round > self.barrier.offered {
@@ -112,8 +113,9 @@ impl Node {
 
     /// Whether the leader should seal `round` now.
     pub(super) fn step_is_due(&self, round: Round) -> bool {
-        let announces_terms = round.0 <= self.sweep_len() && self.summary().survey.norm(0.75) > 0.0;
-        announces_terms || self.is_complete(round)
+        let announces_round_params =
+            round.0 <= self.sweep_len() && self.summary().survey.norm(0.75) > 0.0;
+        announces_round_params || self.is_complete(round)
     }
 
     /// Takes the place of the usual relaying.
@@ -134,7 +136,7 @@ impl Node {
                     super::relaying::parcel(
                         edge,
                         self.now,
-                        (round, self.chain.terms(round)),
+                        (round, self.chain.round_params(round)),
                         sum,
                         packed,
                     ),

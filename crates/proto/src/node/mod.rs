@@ -1,7 +1,7 @@
 //! One station's protocol. This file holds its state, and the pass that advances it. Each of the others
 //! holds one job.
 
-mod census;
+mod commands;
 mod connections;
 mod epochs;
 pub(crate) mod flips;
@@ -10,10 +10,10 @@ mod guarding;
 mod leading;
 mod lockstep;
 mod offering;
-mod orders;
 mod relaying;
 mod stability;
 mod status;
+mod telemetry;
 mod tree;
 
 use std::collections::BTreeSet;
@@ -23,29 +23,29 @@ use bytes::Bytes;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use relaywood_optim::{Params, Sample};
 
-pub use self::census::Sighting;
 use self::epochs::Epochs;
 pub use self::flips::Flip;
 use self::leading::Leadership;
 use self::lockstep::Barrier;
 use self::offering::{Cadence, Fence};
 pub use self::status::Status;
-use crate::census::Census;
-use crate::checkpoint::{self, Checkpoints};
-use crate::children::Children;
+pub use self::telemetry::StationStatus;
+use crate::council::sealer::FIRST_PERIOD;
+use crate::council::table::Table;
 use crate::council::{self, Council, Outsider};
-use crate::effects::Effects;
-use crate::genesis::first_params;
-use crate::guard::{Budgets, Conduct};
-use crate::links::{BEAT, Links};
-use crate::outbox::{self, Outbox};
-use crate::relay::Relay;
-use crate::replica::{Fragment, Replica};
-use crate::seal_log::SealLog;
-use crate::sealer::FIRST_PERIOD;
-use crate::strain::Strain;
-use crate::table::Table;
-use crate::uplink::Uplink;
+use crate::guard::{Budgets, RateLimiter};
+use crate::io::effects::Effects;
+use crate::origin::outbox::{self, Outbox};
+use crate::relay::children::Children;
+use crate::relay::sums::Relay;
+use crate::state::checkpoint::{self, Checkpoints};
+use crate::state::genesis::first_params;
+use crate::state::replica::{Fragment, Replica};
+use crate::state::seal_log::SealLog;
+use crate::telemetry::Telemetry;
+use crate::tree::congestion::Congestion;
+use crate::tree::links::{Links, PING_INTERVAL};
+use crate::tree::uplink::Uplink;
 use crate::{
     Chain, Digest, Event, File, FragmentId, Genesis, Halt, Incarnation, Keys, Micros, Output, Plan,
     Round, Schedule, StationId, Ticket, Write,
@@ -101,7 +101,7 @@ pub struct Node {
     replica: Replica,
     checkpoints: Checkpoints,
     seal_log: SealLog,
-    /// While the seals that come do not follow ours: when to ask for the books next.
+    /// While the seals that come do not follow ours: when to ask for the metadata next.
     diverged: Option<Micros>,
     /// When the chain last moved.
     applied_at: Micros,
@@ -128,12 +128,12 @@ pub struct Node {
     plan: Plan,
     links: Links,
     uplink: Uplink,
-    strain: Strain,
+    congestion: Congestion,
     children: Children,
     budgets: Budgets,
-    conduct: Conduct,
+    rate_limiter: RateLimiter,
     table: Table,
-    census: Census,
+    telemetry: Telemetry,
 
     council: Option<Council>,
     outsider: Outsider,
@@ -150,7 +150,7 @@ impl Node {
         let mut rng = StdRng::seed_from_u64(seed);
         let mut effects = Effects::default();
 
-        let chain = checkpoint::saved_chain(&genesis, &read(File::Books));
+        let chain = checkpoint::saved_chain(&genesis, &read(File::Metadata));
         let chain = chain.inspect_err(|cause| effects.halt(*cause));
         let chain = chain.unwrap_or_else(|_| Chain::found(&genesis));
         effects.event(Event::Restored { round: chain.round(), from: None });
@@ -175,8 +175,8 @@ impl Node {
         let council_log = read(File::Council);
         let council = (!council_log.is_empty())
             .then(|| Council::new(now, me, rng.random(), &council_log, &mut effects));
-        let books = chain.books();
-        let plan = Plan::new(settings, &books.roster, &books.council, &books.benched);
+        let metadata = chain.metadata();
+        let plan = Plan::new(settings, &metadata.roster, &metadata.council, &metadata.demoted);
         let mut node = Node {
             me,
             keys,
@@ -202,12 +202,12 @@ impl Node {
             barrier: Barrier::default(),
             links: Links::new(settings.busy_time()),
             uplink: Uplink::new(me, plan.choices(chain.roster(), me)),
-            strain: Strain::new(chain.layout()),
+            congestion: Congestion::new(chain.layout()),
             children: Children::new(settings.busy_time()),
             budgets: Budgets::default(),
-            conduct: Conduct::new(layout.fragments),
-            table: Table::new(books, settings.busy_time()),
-            census: Census::default(),
+            rate_limiter: RateLimiter::new(layout.fragments),
+            table: Table::new(metadata, settings.busy_time()),
+            telemetry: Telemetry::default(),
             council,
             outsider: Outsider::default(),
             leadership: None,
@@ -233,7 +233,7 @@ impl Node {
 
     fn set_time(&mut self, now: Micros) {
         // A node asks to be woken more often than this, so it has been paused.
-        if now - self.now > 5 * BEAT {
+        if now - self.now > 5 * PING_INTERVAL {
             self.doubt_the_lead();
         }
         self.now = self.now.max(now);
@@ -271,7 +271,7 @@ impl Node {
         self.stir(now);
     }
 
-    /// Saves the books and the fragments now, rather than when they are next due.
+    /// Saves the metadata and the fragments now, rather than when they are next due.
     pub fn checkpoint(&mut self, now: Micros) {
         self.stir(now);
         self.checkpoints.hurry(self.now, self.chain.round(), self.chain.layout());
@@ -284,7 +284,7 @@ impl Node {
         }
         let output = self.effects.pop();
         if let Some(Output::Event(event)) = &output {
-            self.census.note_event(self.now, self.me, event);
+            self.telemetry.note_event(self.now, self.me, event);
         }
         if let Some(Output::Event(Event::Halted(_))) = output {
             // The model goes too, to make room for the copy that a restart reads.
@@ -301,19 +301,19 @@ impl Node {
 
     /// Lets every part act on what has happened, and say when it next has something to do.
     fn advance(&mut self) {
-        self.effects.wake_at = self.now + 2 * BEAT;
+        self.effects.wake_at = self.now + 2 * PING_INTERVAL;
         if self.halted().is_some() {
             return;
         }
         self.advance_council();
-        self.advance_census();
+        self.advance_telemetry();
         self.advance_tree();
         self.advance_offers();
         self.advance_sealing();
         self.advance_relay();
         self.children.advance(self.now, &self.chain, &self.replica, &mut self.effects);
         self.ask_for_fragments();
-        self.ask_for_books();
+        self.ask_for_metadata();
         self.advance_saving();
     }
 
@@ -322,7 +322,7 @@ impl Node {
         self.outbox.incarnation()
     }
 
-    /// The newest seal and the books.
+    /// The newest seal and the metadata.
     pub fn chain(&self) -> &Chain {
         &self.chain
     }

@@ -1,23 +1,23 @@
-//! This station as an origin: when it cuts an update, when it offers, and what its trainer sees.
+//! This station as an origin: when it flushes an update, when it offers, and what its trainer sees.
 
 use super::Node;
-use crate::effects::Effects;
-use crate::ids::{micros, seconds};
-use crate::loop_gauge::LoopGauge;
-use crate::outbox::Outcome;
-use crate::relay::Source;
-use crate::schedule::Recent;
-use crate::weighing::{Pace, Weigher};
+use crate::io::effects::Effects;
+use crate::origin::outbox::Outcome;
+use crate::origin::weighing::{Pace, Weigher};
+use crate::pacing::latency_gauge::LatencyGauge;
+use crate::pacing::schedule::Recent;
+use crate::relay::sums::Source;
+use crate::wire::ids::{micros, seconds};
 use crate::{
-    Chain, Cut, Entry, FragmentId, Layout, MS, Micros, Output, Relaying, Round, SECOND, Schedule,
-    StationId, Terms, Ticket, Vector, View,
+    Chain, Entry, Flush, FragmentId, Layout, MS, Micros, Output, Relaying, Round, RoundParams,
+    SECOND, Schedule, StationId, Ticket, Vector, View,
 };
 
 /// A station leaves its parent when this many offers in a row have missed their rounds, and the
 /// stations nearer the centre have had time to deal with it first.
 const MISSES: u32 = 4;
 const MISSING_PER_HOP: Micros = 300 * MS;
-/// The greatest norm of any update, in grid steps, so that no value overflows.
+/// The greatest norm of any update, in quantisation steps, so that no value overflows.
 const MAX_STEPS: f64 = (i32::MAX / 2) as f64;
 
 /// Keeps a restarted station from offering until every offer that it has forgotten has been decided.
@@ -90,7 +90,7 @@ impl Alarm {
 
 /// The rhythm of an origin's work.
 pub(super) struct Cadence {
-    cut: Alarm,
+    flush: Alarm,
     close: Alarm,
     closed_at: Micros,
     pub weigher: Weigher,
@@ -98,7 +98,7 @@ pub(super) struct Cadence {
     logging: Option<(Ticket, Micros)>,
     logging_times: Recent,
     margin: Micros,
-    loop_gauge: LoopGauge,
+    latency_gauge: LatencyGauge,
     /// The offers in a row that have missed their rounds, when the first did, and our depth since.
     misses: Option<(u32, Micros, usize)>,
     /// The parent that we left for those misses, until an offer through another shows who was to blame.
@@ -108,14 +108,14 @@ pub(super) struct Cadence {
 impl Cadence {
     pub fn new(now: Micros, layout: &Layout) -> Cadence {
         Cadence {
-            cut: Alarm { rang_at: now },
+            flush: Alarm { rang_at: now },
             close: Alarm { rang_at: now },
             closed_at: now,
             weigher: Weigher::new(layout),
             logging: None,
             logging_times: Recent::default(),
             margin: 2 * MS + layout.busy_time(),
-            loop_gauge: LoopGauge::default(),
+            latency_gauge: LatencyGauge::default(),
             misses: None,
             suspect: None,
         }
@@ -127,19 +127,19 @@ impl Cadence {
         }
     }
 
-    /// How long before a round closes its update is cut, so that it is just durable by then.
+    /// How long before a round closes its update is flushed, so that it is just durable by then.
     fn lead(&self) -> Micros {
         self.logging_times.allowance().unwrap_or(10 * MS).min(10 * SECOND) + self.margin
     }
 
     /// From a cut to its seal's arrival, or zero if that is not known yet.
-    pub fn loop_s(&self) -> f32 {
-        self.loop_gauge.get().map_or(0.0, |span| seconds(span + self.lead()))
+    pub fn commit_latency_s(&self) -> f32 {
+        self.latency_gauge.get().map_or(0.0, |span| seconds(span + self.lead()))
     }
 
-    /// From a round's close to its seal's arrival. A slow disk lengthens the loop, but not this.
+    /// From a round's close to its seal's arrival. A slow disk lengthens the commit latency, but not this.
     pub fn wait(&self) -> Micros {
-        self.loop_gauge.get().unwrap_or(0)
+        self.latency_gauge.get().unwrap_or(0)
     }
 
     pub fn just_closed(&self, now: Micros) -> bool {
@@ -152,25 +152,25 @@ impl Cadence {
 }
 
 impl Node {
-    /// The trainer's answer to [`Output::Cut`]. `base` is the oldest [`View::base`] of the work in it.
+    /// The trainer's answer to [`Output::Flush`]. `base` is the oldest [`View::base`] of the work in it.
     ///
     /// # Panics
     /// If `values` is not as long as the fragment.
-    pub fn handle_update(&mut self, now: Micros, cut: Cut, base: Round, values: Vec<i32>) {
+    pub fn handle_update(&mut self, now: Micros, flush: Flush, base: Round, values: Vec<i32>) {
         self.stir(now);
         assert_eq!(
             values.len(),
-            self.chain.layout().len(cut.fragment),
+            self.chain.layout().len(flush.fragment),
             "an update of the wrong length"
         );
         // The station may have said since the cut that it has drained, and the run may close on that.
         if self.is_over() {
             return;
         }
-        let ticket = self.outbox.log(&cut, base, Vector(values), &mut self.effects);
-        let due_at = self.cadence.cut.rang_at;
+        let ticket = self.outbox.log(&flush, base, Vector(values), &mut self.effects);
+        let due_at = self.cadence.flush.rang_at;
         let (heard, pace) = (self.chain.round(), self.pace());
-        self.cadence.weigher.note_update((cut.fragment, cut.mass), due_at, heard, pace);
+        self.cadence.weigher.note_update((flush.fragment, flush.weight), due_at, heard, pace);
         self.cadence.logging.get_or_insert((ticket, due_at));
     }
 
@@ -185,7 +185,7 @@ impl Node {
         let next = layout.next_round(id, self.chain.round());
         let ours = self.relay.iter().filter(|(round, _)| layout.fragment_of(*round) == id);
         let heard = ours.filter_map(|(round, open)| {
-            let unit = self.chain.terms(round)?.scale.grid / stations as f32;
+            let unit = self.chain.round_params(round)?.scale.quant_step / stations as f32;
             Some((layout.age(next, round) + 1, open.total()?.clone(), unit))
         });
         // However long we have been cut off, the model has only been seen to move as far as the horizon.
@@ -196,7 +196,7 @@ impl Node {
         let view = View {
             base: self.chain.round(),
             params: fragment.params.clone(),
-            step: self.chain.books().marks[id.index()].step,
+            step: self.chain.metadata().marks[id.index()].step,
             heard: heard.collect(),
             lead_sweeps: (layout.age(next, landing) + 1) as f32,
             sweep_s: seconds(self.period()) * layout.fragments as f32,
@@ -223,10 +223,10 @@ impl Node {
         let spare = if self.chain.layout().fragments > 1 { schedule.period / 4 } else { 0 };
         let lead = self.cadence.lead() + spare;
         if let Some((round, at)) =
-            self.cadence.cut.ring(self.now, schedule, lead, &mut self.effects)
+            self.cadence.flush.ring(self.now, schedule, lead, &mut self.effects)
         {
-            let cut = self.cut(round, at);
-            self.effects.extend(cut.map(Output::Cut));
+            let flush = self.flush(round, at);
+            self.effects.extend(flush.map(Output::Flush));
         }
         if self.outbox.len() == 0 && self.children.iter().next().is_none() {
             // With nothing to send, the close is not worth waking for.
@@ -248,37 +248,37 @@ impl Node {
         }
     }
 
-    fn cut(&self, round: Round, at: Micros) -> Option<Cut> {
+    fn flush(&self, round: Round, at: Micros) -> Option<Flush> {
         if !self.fence.is_passed(&self.chain)
             || !self.outbox.has_room(self.chain.layout())
             || self.is_over()
         {
             return None;
         }
-        let terms = self.chain.terms(round).or(self.chain.latest_terms())?;
+        let round_params = self.chain.round_params(round).or(self.chain.latest_round_params())?;
         let fragment = self.chain.layout().fragment_of(round);
         let (len, weigher) = (self.chain.layout().len(fragment), &self.cadence.weigher);
-        let mass = weigher.mass(fragment, at, self.pace());
+        let weight = weigher.weight(fragment, at, self.pace());
         let backlog = weigher.backlog(fragment, self.chain.round());
 
-        // The other half of the cap is for a backlog, and for terms that tighten before the offer.
-        // With the bound lifted the cap is only against overflow, and falls as fast as the grid does.
-        let share = if terms.cap.is_finite() { 0.5 } else { 1.0 / 64.0 };
+        // The other half of the cap is for a backlog, and for round parameters that tighten before the offer.
+        // With the bound lifted the cap is only against overflow, and falls as fast as the quantisation step does.
+        let share = if round_params.cap.is_finite() { 0.5 } else { 1.0 / 64.0 };
         // The cap holds for what is offered, so an update that is sure to be down-weighted has more room.
-        let weight = terms.weight(terms.verdict(backlog as u32));
+        let discount = round_params.weight(round_params.verdict(backlog as u32));
         let cap_steps =
-            (share * terms.cap_steps(self.chain.roster().size()) / weight).min(MAX_STEPS);
-        let room = (cap_steps / terms.clip_steps(len)) as f32;
-        if weigher.may_wait(mass, backlog, room, self.outbox.len(), self.pace()) {
+            (share * round_params.cap_steps(self.chain.roster().size()) / discount).min(MAX_STEPS);
+        let room = (cap_steps / round_params.clip_steps(len)) as f32;
+        if weigher.may_wait(weight, backlog, room, self.outbox.len(), self.pace()) {
             return None;
         }
-        let mut scale = terms.scale;
+        let mut scale = round_params.scale;
         if self.genesis.settings.norm_bound.is_infinite() {
             scale.clip = f32::INFINITY;
         }
-        let clip_steps = Terms { scale, ..terms }.clip_steps(len);
-        let cap = cap_steps.min(clip_steps * f64::from(mass.max(1.0))) as f32 * scale.grid;
-        Some(Cut { fragment, mass, backlog: backlog as u32, scale, cap })
+        let clip_steps = RoundParams { scale, ..round_params }.clip_steps(len);
+        let cap = cap_steps.min(clip_steps * f64::from(weight.max(1.0))) as f32 * scale.quant_step;
+        Some(Flush { fragment, weight, backlog: backlog as u32, scale, cap })
     }
 
     pub(super) fn offer(&mut self, round: Round) {
@@ -292,7 +292,7 @@ impl Node {
             && self.fence.is_passed(&self.chain)
             && let Some(sum) = self.offer_within_budget(round)
         {
-            self.relay.add(round, Source::Own, sum, &self.chain.books().ledger);
+            self.relay.add(round, Source::Own, sum, &self.chain.metadata().ledger);
         }
     }
 
@@ -301,13 +301,13 @@ impl Node {
         let on_schedule = self.fence.has_caught_up(&self.chain) && !self.is_in_lockstep();
         if let Some(schedule) = self.schedule().filter(|_| on_schedule) {
             // The rounds since this one were not all as long as the present ones may be. Taking them to
-            // be would lengthen the loop, and that would lengthen the rounds again.
+            // be would lengthen the commit latency, and that would lengthen the rounds again.
             let made = self.chain.head().map_or(0, |seal| Micros::from(seal.period_us));
             let trailing = schedule.first_open(self.now).since(self.chain.round() + 1);
             let closed_at = schedule.close(self.chain.round());
             let supposed = schedule.close(self.chain.round() + trailing) - closed_at;
             let span = self.now - closed_at - (supposed - made * trailing as Micros).max(0);
-            self.cadence.loop_gauge.note(self.now, span, trailing);
+            self.cadence.latency_gauge.note(self.now, span, trailing);
         }
         let outcome = self.outbox.settle(&self.chain, manifest, &mut self.effects);
         self.judge_parent(&outcome);
@@ -319,7 +319,7 @@ impl Node {
         if let Some(suspect) = self.cadence.suspect.take_if(|_| outcome.sealed)
             && Some(suspect) != parent
         {
-            self.uplink.shunned.prolong(self.now, suspect);
+            self.uplink.backoffs.prolong(self.now, suspect);
         }
         // In quarantine, no other parent would do better.
         if outcome.sealed || self.chain.is_quarantined(self.me) {
@@ -329,10 +329,15 @@ impl Node {
             let (count, since, hops) = self.cadence.misses.unwrap_or((0, self.now, 0));
             let hops = hops.max(self.path().0.len());
             self.cadence.misses = Some((count + 1, since, hops));
-            let patience = MISSING_PER_HOP * hops as Micros + micros(2.0 * self.cadence.loop_s());
+            let patience =
+                MISSING_PER_HOP * hops as Micros + micros(2.0 * self.cadence.commit_latency_s());
             if let Some(parent) = parent.filter(|_| count >= MISSES && self.now - since > patience)
             {
-                self.uplink.shunned.add(self.now, parent, Some("offers kept missing their rounds"));
+                self.uplink.backoffs.add(
+                    self.now,
+                    parent,
+                    Some("offers kept missing their rounds"),
+                );
                 self.cadence.suspect = Some(parent);
             }
         }

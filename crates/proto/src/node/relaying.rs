@@ -3,15 +3,15 @@
 use std::sync::Arc;
 
 use super::Node;
-use crate::children::SharedCoding;
+use crate::council::sealer::MAX_WINDOW;
 use crate::guard::Budgets;
-use crate::ids::micros;
-use crate::layout::NOMINAL_BITS;
-use crate::relay::{Source, Sum};
-use crate::sealer::MAX_WINDOW;
+use crate::relay::children::SharedCoding;
+use crate::relay::sums::{Source, Sum};
+use crate::state::layout::NOMINAL_BITS;
+use crate::wire::ids::micros;
 use crate::{
     EdgeId, Entry, Event, FragmentId, Link, MS, Message, Micros, Packed, Parcel, Rejection,
-    Relaying, Round, StationId, Terms, Verdict,
+    Relaying, Round, RoundParams, StationId, Verdict,
 };
 
 /// The most parcels that cross an edge in one direction for one round.
@@ -27,12 +27,12 @@ const WORTHWHILE_LEAD: Micros = 400 * MS;
 pub(super) fn parcel(
     edge: EdgeId,
     sent_at: Micros,
-    (round, terms): (Round, Option<Terms>),
+    (round, round_params): (Round, Option<RoundParams>),
     sum: Sum,
     packed: Packed,
 ) -> Message {
     let Sum { manifest, checksum, .. } = sum;
-    Message::Parcel(Parcel { edge, sent_at, round, terms, manifest, checksum, sum: packed })
+    Message::Parcel(Parcel { edge, sent_at, round, round_params, manifest, checksum, sum: packed })
 }
 
 impl Node {
@@ -63,23 +63,27 @@ impl Node {
         // What cannot be taken is not judged: a leaf may have been a relay when it made the parcel.
         let proposed = self.sealer().is_some_and(|sealer| round <= sealer.tip().round());
         let takes = !proposed && self.chain.may_take(self.me, peer);
-        let Some(terms) = self.chain.terms(round).filter(|_| takes) else { return Ok(false) };
+        let Some(round_params) = self.chain.round_params(round).filter(|_| takes) else {
+            return Ok(false);
+        };
         self.check_names(peer, &parcel)?;
-        if parcel.terms != Some(terms) {
+        if parcel.round_params != Some(round_params) {
             return Ok(false);
         }
         let is_trusted = self.chain.roster().is_trusted(peer);
-        if !is_trusted && !self.conduct.may_decode(peer, round, self.chain.round()) {
+        if !is_trusted && !self.rate_limiter.may_decode(peer, round, self.chain.round()) {
             return Ok(false);
         }
         let sum = self.unpack_sum(&parcel)?;
-        self.check_sum(&sum, &terms)?;
+        self.check_sum(&sum, &round_params)?;
 
         let has_room = |at: usize| self.chain.has_room_for(manifest[at].id, &manifest[..at]);
         // After a restart we have forgotten which of a leaf's updates we took, as it has its offers.
         let may_take =
             is_trusted || self.fence.is_passed(&self.chain) && (0..manifest.len()).all(has_room);
-        Ok(may_take && !self.is_barred(peer) && self.hold_within_budget(peer, (round, &terms), sum))
+        Ok(may_take
+            && !self.is_barred(peer)
+            && self.hold_within_budget(peer, (round, &round_params), sum))
     }
 
     pub(super) fn on_outward_parcel(
@@ -95,8 +99,12 @@ impl Node {
         self.check_names(peer, &parcel)?;
         let sum = self.unpack_sum(&parcel)?;
         self.relay.tally_from_parent(round, &sum.vector);
-        if let Some(terms) = self.chain.terms(round).filter(|terms| parcel.terms == Some(*terms)) {
-            self.check_sum(&sum, &terms)?;
+        if let Some(round_params) = self
+            .chain
+            .round_params(round)
+            .filter(|round_params| parcel.round_params == Some(*round_params))
+        {
+            self.check_sum(&sum, &round_params)?;
             self.hold(peer, round, Source::Parent, sum);
         }
         Ok(())
@@ -115,7 +123,7 @@ impl Node {
 
     /// Checks a sum's manifest, norm and checksum. One from m origins is held to m caps, so an honest
     /// sum always passes. An origin that offers only refused updates does not count.
-    fn check_sum(&self, sum: &Sum, terms: &Terms) -> Result<(), Rejection> {
+    fn check_sum(&self, sum: &Sum, round_params: &RoundParams) -> Result<(), Rejection> {
         let (manifest, roster) = (&sum.manifest, self.chain.roster());
         let is_known = |last: &Entry| last.id.origin.index() < roster.0.len();
         if !manifest.is_sorted_by(|a, b| a.id < b.id) || !manifest.last().is_some_and(is_known) {
@@ -126,18 +134,19 @@ impl Node {
         let follows_rule = |entry: &Entry| match entry.verdict {
             Verdict::Full => true,
             Verdict::DownWeighted { age } | Verdict::Refused { age } => {
-                terms.verdict(age) == entry.verdict
+                round_params.verdict(age) == entry.verdict
             }
         };
         if !manifest.iter().all(follows_rule) {
             return Err(Rejection::Malformed("a verdict against the staleness rule"));
         }
         let origins = Budgets::payers(manifest).count();
-        let (norm, limit) = (sum.vector.norm(), origins as f64 * terms.cap_steps(roster.size()));
+        let (norm, limit) =
+            (sum.vector.norm(), origins as f64 * round_params.cap_steps(roster.size()));
         // Only adding origins' norms can round up: a lone origin has made this very comparison.
         if norm > limit * (1.0 + 1e-9 * origins.saturating_sub(1) as f64) {
-            let grid = f64::from(terms.scale.grid);
-            return Err(Rejection::TooLarge { norm: norm * grid, limit: limit * grid });
+            let quant_step = f64::from(round_params.scale.quant_step);
+            return Err(Rejection::TooLarge { norm: norm * quant_step, limit: limit * quant_step });
         }
         if sum.vector.checksum() != sum.checksum {
             return Err(Rejection::Mismatch("the origins' checksums"));
@@ -148,7 +157,7 @@ impl Node {
     /// Adds a neighbour's sum to what this station holds, unless it clashes with that.
     pub(super) fn hold(&mut self, from: StationId, round: Round, source: Source, sum: Sum) -> bool {
         let manifest = sum.manifest.clone();
-        let held = self.relay.add(round, source, sum, &self.chain.books().ledger);
+        let held = self.relay.add(round, source, sum, &self.chain.metadata().ledger);
         if held {
             self.effects.event(Event::Heard { from, round, manifest });
         } else if source != Source::Parent {
@@ -189,7 +198,13 @@ impl Node {
                 let Some(packed) = self.effects.require(sum.pack()) else { return };
                 self.effects.send(
                     link,
-                    parcel(parent.edge, sent_at, (round, self.chain.terms(round)), sum, packed),
+                    parcel(
+                        parent.edge,
+                        sent_at,
+                        (round, self.chain.round_params(round)),
+                        sum,
+                        packed,
+                    ),
                 );
             }
         }
@@ -214,7 +229,8 @@ impl Node {
             if relaying == Relaying::Paced && round > last_closed {
                 break;
             }
-            let seal_in = schedule.close(round) + micros(self.cadence.loop_s()) - self.now;
+            let seal_in =
+                schedule.close(round) + micros(self.cadence.commit_latency_s()) - self.now;
             if relaying == Relaying::Paced && seal_in < WORTHWHILE_LEAD {
                 continue;
             }
@@ -241,7 +257,13 @@ impl Node {
                     let packed = coding.pack(&sum.vector);
                     self.effects.send(
                         Link::In(id),
-                        parcel(child.edge, self.now, (round, self.chain.terms(round)), sum, packed),
+                        parcel(
+                            child.edge,
+                            self.now,
+                            (round, self.chain.round_params(round)),
+                            sum,
+                            packed,
+                        ),
                     );
                 }
             }

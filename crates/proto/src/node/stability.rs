@@ -5,9 +5,9 @@
 //! show, and any later ones are *abandoned*. Origins keep their updates until then, so none is lost.
 
 use super::Node;
-use crate::replay::Proposal;
-use crate::strain::Route;
-use crate::{Excerpt, Halt, Link, Message, Rejection, Round, SECOND, Seal, StationId};
+use crate::state::replay::Proposal;
+use crate::tree::congestion::Route;
+use crate::{Halt, Link, Message, Rejection, Round, SECOND, Seal, SealedMetadata, StationId};
 
 impl Node {
     /// Takes the checkpoints forward through the seals that were logged after them.
@@ -23,14 +23,14 @@ impl Node {
         self.seal_log.resume(self.replica.is_whole(&self.chain).then(|| self.chain.round()));
     }
 
-    /// The newest round as of which the disk holds the books and the whole model.
+    /// The newest round as of which the disk holds the metadata and the whole model.
     pub(super) fn durable_round(&self) -> Option<Round> {
         self.seal_log.durable_round(self.checkpoints.durable_round(self.chain.layout()))
     }
 
     pub(super) fn advance_saving(&mut self) {
         // Seals leave the council through its children, so those keep them from the first moment.
-        let seats = &self.chain.books().council;
+        let seats = &self.chain.metadata().council;
         let prompt = self.council.is_none()
             && self.uplink.parent().is_some_and(|parent| seats.contains(&parent.station));
         let checkpointed = self.checkpoints.durable_round(self.chain.layout());
@@ -48,7 +48,7 @@ impl Node {
     ///
     /// Only a station whose newest seal is of our own term is known to hold the same history as we do.
     pub(super) fn stable_round(&self, term: u64) -> Round {
-        let (roster, epoch) = (self.chain.roster(), self.chain.books().mandate.epoch());
+        let (roster, epoch) = (self.chain.roster(), self.chain.metadata().admin.epoch());
         let durable = |id| {
             let row = self.table.get(id).filter(|row| (row.epoch, row.term) == (epoch, term));
             row.map_or(Round(0), |row| row.durable)
@@ -65,7 +65,7 @@ impl Node {
         let diverges = seal.round == self.chain.round() + 1
             && seal.previous != self.chain.head_digest()
             && (self.chain.roster().is_trusted(seal.signer)
-                || self.chain.books().vouchers.contains_key(&seal.signer))
+                || self.chain.metadata().certificates.contains_key(&seal.signer))
             && self.chain.check_signature(seal, &*self.keys).is_ok();
         if diverges {
             self.diverged.get_or_insert(self.now);
@@ -73,28 +73,28 @@ impl Node {
         diverges
     }
 
-    /// A station that has diverged asks for its parent's books until they settle the matter.
-    pub(super) fn ask_for_books(&mut self) {
+    /// A station that has diverged asks for its parent's metadata until they settle the matter.
+    pub(super) fn ask_for_metadata(&mut self) {
         let Some((at, parent)) = self.diverged.as_mut().zip(self.uplink.parent()) else { return };
         if self.effects.is_due(self.now, *at) {
             *at = self.now + SECOND;
-            self.effects.send(Link::Out(parent.station), Message::WantBooks);
+            self.effects.send(Link::Out(parent.station), Message::WantMetadata);
         }
     }
 
-    /// Whether later books can be taken for a continuation of ours.
-    pub(super) fn is_continued_by(&self, theirs: &Excerpt) -> bool {
+    /// Whether later metadata can be taken for a continuation of ours.
+    pub(super) fn is_continued_by(&self, theirs: &SealedMetadata) -> bool {
         self.diverged.is_none()
             && theirs.seal.term >= self.chain.term()
-            && theirs.books.ledger.includes(&self.chain.books().ledger)
+            && theirs.metadata.ledger.includes(&self.chain.metadata().ledger)
     }
 
-    /// Deals with later books of our epoch that do not continue ours. We give up our last seals only when
+    /// Deals with later metadata of our epoch that do not continue ours. We give up our last seals only when
     /// most stations have others in their place, for then ours can never become stable.
     pub(super) fn on_other_history(
         &mut self,
         peer: StationId,
-        theirs: Excerpt,
+        theirs: SealedMetadata,
     ) -> Result<(), Rejection> {
         let round = self.chain.round();
         // Seals that are not on our disk yet have not been counted towards anything.
@@ -104,8 +104,8 @@ impl Node {
             self.diverged.get_or_insert(self.now);
             return Ok(());
         }
-        let (ours, released) = (&self.chain.books().ledger, self.outbox.released());
-        if released.is_some_and(|id| ours.contains(id) && !theirs.books.ledger.contains(id)) {
+        let (ours, released) = (&self.chain.metadata().ledger, self.outbox.released());
+        if released.is_some_and(|id| ours.contains(id) && !theirs.metadata.ledger.contains(id)) {
             self.effects.halt(Halt::Fork { round, peer });
             return Ok(());
         }

@@ -72,13 +72,13 @@ impl Node {
             voting: self.council.as_ref().is_some_and(Council::is_voting),
             whole: self.replica.is_whole(&self.chain),
             waiting: self.outbox.len() as u32,
-            at_rest: self.chain.books().marks.iter().all(|mark| mark.at_rest),
+            at_rest: self.chain.metadata().marks.iter().all(|mark| mark.at_rest),
             over: self.is_over(),
-            closed: self.chain.books().mandate.closed,
+            closed: self.chain.metadata().admin.closed,
             halted: self.halted(),
             period: self.period(),
             reach: self.table.present(self.now).count() as u32,
-            undrained: self.chain.books().mandate.undrained.clone(),
+            undrained: self.chain.metadata().admin.undrained.clone(),
         }
     }
 }

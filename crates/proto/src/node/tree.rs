@@ -1,14 +1,14 @@
-//! Keeping a place in the tree: pings, pulses, reports and changes of parent.
+//! Keeping a place in the tree: pings, heartbeats, reports and changes of parent.
 
 use relaywood_optim::Sample;
 
 use super::Node;
-use crate::children::{Child, MARGIN};
-use crate::message::{MAX_DEPTH, MAX_REPORTED};
-use crate::uplink::{BETTER_PLACE, Situation};
+use crate::relay::children::{Child, MARGIN};
+use crate::tree::uplink::{BETTER_PLACE, Situation};
+use crate::wire::message::{MAX_DEPTH, MAX_REPORTED};
 use crate::{
-    EdgeId, Event, Link, Message, Micros, Ping, Plan, Pulse, Rejection, Report, Round, Row, SECOND,
-    Schedule, StationId,
+    EdgeId, Event, Heartbeat, Link, Message, Micros, Ping, Plan, Rejection, Report, Round, Row,
+    SECOND, Schedule, StationId,
 };
 
 /// A partly trusted station is not believed to wait much longer for its seals than its parent does.
@@ -20,24 +20,24 @@ impl Node {
     }
 
     /// A leader rests by resigning, and until then has to serve.
-    fn is_resting(&self) -> bool {
-        self.strain.is_resting(self.now) && self.leadership.is_none()
+    fn is_backing_off(&self) -> bool {
+        self.congestion.is_backing_off(self.now) && self.leadership.is_none()
     }
 
     fn is_serving(&self) -> bool {
         self.chain.roster().may_relay(self.me)
             && self.replica.is_whole(&self.chain)
             && self.diverged.is_none()
-            && !self.is_resting()
+            && !self.is_backing_off()
     }
 
     /// Our ancestors and then ourselves, and whether the first of them leads.
     pub(super) fn path(&self) -> (Vec<StationId>, bool) {
         let parent = self.uplink.parent().map(|parent| parent.station);
         let heard = parent.filter(|parent| !self.links.is_silent(self.now, *parent));
-        match heard.and_then(|parent| self.links.answer(parent)).map(|answer| &answer.pulse) {
-            Some(pulse) if pulse.path.len() < MAX_DEPTH => {
-                ([&pulse.path[..], &[self.me]].concat(), pulse.rooted)
+        match heard.and_then(|parent| self.links.answer(parent)).map(|answer| &answer.heartbeat) {
+            Some(heartbeat) if heartbeat.path.len() < MAX_DEPTH => {
+                ([&heartbeat.path[..], &[self.me]].concat(), heartbeat.rooted)
             }
             _ => (vec![self.me], self.leadership.is_some()),
         }
@@ -49,10 +49,10 @@ impl Node {
     /// behind, or is fetching fragments, can catch up in its link's spare time without slowing everyone.
     fn link_need(&self) -> Micros {
         let (layout, parent) = (self.chain.layout(), self.uplink.parent());
-        let pulse = parent.and_then(|parent| self.links.answer(parent.station));
+        let heartbeat = parent.and_then(|parent| self.links.answer(parent.station));
         let is_losing_ground = self.replica.is_whole(&self.chain)
-            && pulse.is_some_and(|answer| answer.lead > i64::from(layout.fragments / 2 + 1));
-        if layout.is_large() && !is_losing_ground { 0 } else { self.strain.need() }
+            && heartbeat.is_some_and(|answer| answer.lead > i64::from(layout.fragments / 2 + 1));
+        if layout.is_large() && !is_losing_ground { 0 } else { self.congestion.need() }
     }
 
     /// Puts this station's own row in its table, if one is due.
@@ -63,12 +63,12 @@ impl Node {
             station: self.me,
             incarnation: self.incarnation(),
             sequence: 0,
-            epoch: self.chain.books().mandate.epoch(),
+            epoch: self.chain.metadata().admin.epoch(),
             round: self.chain.round(),
             term: self.chain.term(),
             durable: self.durable_round().unwrap_or_default(),
             drained: self.is_over() && self.outbox.len() == 0,
-            sample: Sample { loop_s: self.cadence.loop_s(), ..self.sample },
+            sample: Sample { commit_latency_s: self.cadence.commit_latency_s(), ..self.sample },
             queueing: queueing.clamp(0, SECOND) as u32,
         };
         self.table.keep_own(self.now, row);
@@ -76,18 +76,18 @@ impl Node {
 
     /// What this branch tells the leader, apart from its rows.
     pub(super) fn report(&self) -> Report {
-        let adopted = self.conduct.adopted(self.now).take(MAX_REPORTED);
+        let adopted = self.rate_limiter.adopted(self.now).take(MAX_REPORTED);
         let mut report = Report {
             rows: Vec::new(),
             deserted: self.uplink.deserted().map(|relay| (relay, self.me)).into_iter().collect(),
             adopted: adopted.map(|leaf| (leaf, self.me)).collect(),
-            spoiled: self.conduct.has_seen_spoiled_sum(self.now),
-            accused: self.conduct.accused(self.now).take(MAX_REPORTED).collect(),
+            spoiled: self.rate_limiter.has_seen_spoiled_sum(self.now),
+            accused: self.rate_limiter.accused(self.now).take(MAX_REPORTED).collect(),
             longest_wait: self.cadence.wait(),
             link_need: self.link_need(),
         };
         self.children.present(self.now).for_each(|(_, child)| report.merge(&child.report));
-        if self.strain.is_choked(self.now) {
+        if self.congestion.is_choked(self.now) {
             // The children's needs are our doing, and will pass when they leave.
             report.link_need = self.link_need();
         }
@@ -109,18 +109,18 @@ impl Node {
         Report { rows, longest_wait, ..Report::default() }
     }
 
-    pub(super) fn send_pulse(&mut self, peer: StationId, echo: Option<Micros>) {
+    pub(super) fn send_heartbeat(&mut self, peer: StationId, echo: Option<Micros>) {
         let Some(guest) = self.children.guests.get(&peer) else { return };
         let (path, rooted) = self.path();
         let horizon = self.fence.word();
         let link_mbit = self.chain.roster().get(peer).map_or(f32::INFINITY, |peer| peer.link_mbit);
-        let pulse = Pulse {
+        let heartbeat = Heartbeat {
             sent_at: self.now,
             echo,
             edge: guest.child.as_ref().map(|child| child.edge),
             round: self.chain.round(),
             serving: self.is_serving(),
-            strained: self.strain.is_strained(self.now) && self.leadership.is_none(),
+            congested: self.congestion.is_congested(self.now) && self.leadership.is_none(),
             path,
             rooted,
             schedule: self
@@ -128,7 +128,7 @@ impl Node {
                 .and_then(|ours| guest.schedule(ours, self.chain.layout(), link_mbit)),
             horizon: horizon.map(|(round, as_of)| (round, self.now - as_of)),
         };
-        self.effects.send(Link::In(peer), Message::Pulse(pulse));
+        self.effects.send(Link::In(peer), Message::Heartbeat(heartbeat));
     }
 
     pub(super) fn on_ping(&mut self, peer: StationId, ping: Ping) -> Result<(), Rejection> {
@@ -149,8 +149,8 @@ impl Node {
             }
             _ => self.children.release(peer, &mut self.effects),
         }
-        self.send_pulse(peer, Some(ping.sent_at));
-        self.send_census_outward(peer);
+        self.send_heartbeat(peer, Some(ping.sent_at));
+        self.send_telemetry_outward(peer);
         Ok(())
     }
 
@@ -166,29 +166,33 @@ impl Node {
         Ok(())
     }
 
-    pub(super) fn on_pulse(&mut self, peer: StationId, pulse: Pulse) -> Result<(), Rejection> {
+    pub(super) fn on_heartbeat(
+        &mut self,
+        peer: StationId,
+        heartbeat: Heartbeat,
+    ) -> Result<(), Rejection> {
         // It would look like news of every later edge, and end each as soon as it began.
-        if pulse.echo > Some(self.now) {
+        if heartbeat.echo > Some(self.now) {
             return Err(Rejection::Malformed("an answer to a ping that has not been sent"));
         }
         if self.uplink.parent().is_some_and(|parent| parent.station == peer) {
-            match pulse.echo {
-                Some(_) => self.schedule = pulse.schedule.or(self.schedule),
-                None => self.take_new_schedule(pulse.schedule),
+            match heartbeat.echo {
+                Some(_) => self.schedule = heartbeat.schedule.or(self.schedule),
+                None => self.take_new_schedule(heartbeat.schedule),
             }
-            self.strain.gauge.note_pulse(self.now, pulse.sent_at);
-            if pulse.rooted
-                && pulse.round <= self.chain.round() + 1
+            self.congestion.gauge.note_heartbeat(self.now, heartbeat.sent_at);
+            if heartbeat.rooted
+                && heartbeat.round <= self.chain.round() + 1
                 && self.replica.is_whole(&self.chain)
             {
-                self.strain.note_in_step();
+                self.congestion.note_in_step();
             }
-            if let (Some(asked_at), Some((horizon, age))) = (pulse.echo, pulse.horizon) {
+            if let (Some(asked_at), Some((horizon, age))) = (heartbeat.echo, heartbeat.horizon) {
                 self.fence.hear(horizon, asked_at - age);
             }
         }
-        self.correct_leader(peer, &pulse);
-        self.links.handle_pulse(self.now, peer, pulse, self.chain.round());
+        self.correct_leader(peer, &heartbeat);
+        self.links.handle_heartbeat(self.now, peer, heartbeat, self.chain.round());
         Ok(())
     }
 
@@ -206,7 +210,7 @@ impl Node {
         let round = new.first_open(self.now);
         if new.close(round) + MARGIN < old.close(round) || new.period > old.period * 5 / 4 {
             for child in self.children.iter().map(|(id, _)| id).collect::<Vec<_>>() {
-                self.send_pulse(child, None);
+                self.send_heartbeat(child, None);
             }
         }
     }
@@ -215,12 +219,14 @@ impl Node {
         if let Some(old) = self.uplink.parent() {
             self.links.ping_soon(old.station);
         }
-        let pulse = to.and_then(|parent| self.links.answer(parent)).map(|answer| &answer.pulse);
-        let schedule = pulse.and_then(|pulse| pulse.schedule);
+        let heartbeat =
+            to.and_then(|parent| self.links.answer(parent)).map(|answer| &answer.heartbeat);
+        let schedule = heartbeat.and_then(|heartbeat| heartbeat.schedule);
         // If the old path still works, what is sent again comes twice, and spoils a sum. A leaf that did
         // that would look like a liar.
         let trusted = self.chain.roster().is_trusted(self.me);
-        let to_leader = pulse.is_some_and(|pulse| pulse.rooted && pulse.path.len() == 1);
+        let to_leader =
+            heartbeat.is_some_and(|heartbeat| heartbeat.rooted && heartbeat.path.len() == 1);
         self.relay.forget_parent(trusted && to_leader && reason != BETTER_PLACE);
         if let Some(parent) = self.uplink.attach(self.now, to) {
             let attach = Message::Attach { edge: parent.edge, round: self.chain.round() };
@@ -230,7 +236,7 @@ impl Node {
         self.take_new_schedule(schedule);
         self.asked.clear();
         self.table.resend(self.now);
-        self.strain.gauge.forget_clock();
+        self.congestion.gauge.forget_clock();
         self.cadence.forget_misses();
         if !trusted {
             self.budgets.forget(self.me);
@@ -239,13 +245,17 @@ impl Node {
         self.stirred = true;
     }
 
-    /// Works out the plan again, after a change in the books.
+    /// Works out the plan again, after a change in the metadata.
     pub(super) fn replan(&mut self) {
-        let books = self.chain.books();
-        self.plan =
-            Plan::new(&self.genesis.settings, &books.roster, &books.council, &books.benched);
-        self.uplink.set_choices(self.plan.choices(&books.roster, self.me));
-        self.table.replan(books);
+        let metadata = self.chain.metadata();
+        self.plan = Plan::new(
+            &self.genesis.settings,
+            &metadata.roster,
+            &metadata.council,
+            &metadata.demoted,
+        );
+        self.uplink.set_choices(self.plan.choices(&metadata.roster, self.me));
+        self.table.replan(metadata);
         // They may have dialled before we knew that we are no relay.
         for guest in self.children.guests.keys().copied().collect::<Vec<_>>() {
             self.correct_roster(Link::In(guest));
@@ -263,7 +273,8 @@ impl Node {
             let waits = |link| (2..u32::MAX).contains(&self.effects.backlog(link));
             let both_ways = self.uplink.parent().is_some_and(|p| waits(Link::Out(p.station)))
                 && self.children.iter().any(|(id, _)| waits(Link::In(id)));
-            self.strain.note_choking(self.now, both_ways || waiting >= 2 && 2 * waiting > children);
+            self.congestion
+                .note_choking(self.now, both_ways || waiting >= 2 && 2 * waiting > children);
         }
         if !self.is_serving() {
             self.children.release_all(&mut self.effects);
@@ -291,7 +302,7 @@ impl Node {
         });
         self.links.advance(self.now, &mut self.effects, as_child);
         if let Some(parent) = due {
-            self.send_census_inward(parent.station);
+            self.send_telemetry_inward(parent.station);
         }
     }
 }

@@ -14,7 +14,7 @@ const MAX_RECORDS: usize = 4096;
 pub struct Bounded {
     message_bytes: usize,
     update_bytes: usize,
-    books_bytes: usize,
+    metadata_bytes: usize,
     seal_bytes: usize,
 }
 
@@ -26,7 +26,9 @@ impl Bounded {
             message_bytes: Message::max_len(layout, stations),
             update_bytes: 64 + vector_bytes,
             // The fixed part has room for three fragments' marks.
-            books_bytes: 2048 + 512 * stations + 96 * layout.fragments.saturating_sub(3) as usize,
+            metadata_bytes: 2048
+                + 512 * stations
+                + 96 * layout.fragments.saturating_sub(3) as usize,
             seal_bytes: 400 + vector_bytes + 2 * stations,
         }
     }
@@ -46,9 +48,9 @@ impl Checker for Bounded {
                 let limit = match file {
                     File::Outbox => MAX_RECORDS * self.update_bytes,
                     File::Council | File::Seals(_) => {
-                        MAX_RECORDS * self.seal_bytes + self.books_bytes
+                        MAX_RECORDS * self.seal_bytes + self.metadata_bytes
                     }
-                    File::Books => self.books_bytes,
+                    File::Metadata => self.metadata_bytes,
                     File::Fragment(_) => 2 * self.update_bytes,
                 };
                 require!(bytes <= limit, "station {station}'s {file:?} holds {bytes} bytes");

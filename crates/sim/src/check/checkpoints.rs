@@ -1,4 +1,4 @@
-//! However slow a disk is, it comes to the books and to every fragment in turn.
+//! However slow a disk is, it comes to the metadata and to every fragment in turn.
 
 use std::collections::BTreeMap;
 
@@ -34,13 +34,13 @@ impl Checker for Checkpoints {
                 self.disks.remove(&station);
                 return Ok(());
             }
-            Happening::Wrote { file: file @ (File::Books | File::Fragment(_)), .. } => {
+            Happening::Wrote { file: file @ (File::Metadata | File::Fragment(_)), .. } => {
                 let disk = self.disks.entry(station).or_default();
                 disk.saves += 1;
                 disk.changed.remove(&file);
                 return Ok(());
             }
-            Happening::Event(Event::Applied { .. }) => File::Books,
+            Happening::Event(Event::Applied { .. }) => File::Metadata,
             Happening::Event(Event::Stepped { round, .. }) => {
                 File::Fragment(record.layout.fragment_of(*round))
             }

@@ -1,4 +1,4 @@
-//! The run closes only when everyone has drained, unless the operator has ordered it to finish. The
+//! The run closes only when everyone has drained, unless the operator has commanded it to finish. The
 //! closing seal then names every station that still held an accepted update.
 
 use relaywood_proto::{Amendment, Change, Event, StationId};
@@ -10,7 +10,7 @@ const PROMISE: &str = "close";
 
 #[derive(Default)]
 pub struct Close {
-    finish_ordered: bool,
+    finish_commanded: bool,
 }
 
 impl Checker for Close {
@@ -21,12 +21,12 @@ impl Checker for Close {
         }
         for amendment in record.fresh_seal().iter().flat_map(|sealed| &sealed.seal.amendments) {
             match amendment {
-                Amendment::Order(order) => {
-                    self.finish_ordered |= matches!(order.change, Change::Finish { .. });
+                Amendment::AdminCommand(command) => {
+                    self.finish_commanded |= matches!(command.change, Change::Finish { .. });
                 }
                 Amendment::Close { undrained } => {
-                    let may_close = undrained.is_empty() || self.finish_ordered;
-                    require!(may_close, "the run gave up on {undrained:?} without an order");
+                    let may_close = undrained.is_empty() || self.finish_commanded;
+                    require!(may_close, "the run gave up on {undrained:?} without a command");
                     let owed = record.owed().next().map(|accepted| accepted.update.id);
                     require!(owed.is_none(), "the run closed without {owed:?}, and did not say so");
                 }

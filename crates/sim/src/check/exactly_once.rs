@@ -13,7 +13,7 @@ const PROMISE: &str = "exactly once";
 #[derive(Default)]
 pub struct ExactlyOnce {
     /// What each trainer has handed over, and its node has not accepted yet.
-    cuts: BTreeMap<StationId, VecDeque<(FragmentId, Round, Vec<i32>)>>,
+    flushes: BTreeMap<StationId, VecDeque<(FragmentId, Round, Vec<i32>)>>,
     ids: BTreeSet<UpdateId>,
 }
 
@@ -25,8 +25,8 @@ impl ExactlyOnce {
             id.origin == station && self.ids.insert(id),
             "station {station} reused the id {id}"
         );
-        let cut = self.cuts.entry(station).or_default().pop_front();
-        let same = cut.is_some_and(|(fragment, base, values)| {
+        let flush = self.flushes.entry(station).or_default().pop_front();
+        let same = flush.is_some_and(|(fragment, base, values)| {
             (fragment, base) == (update.fragment, update.base)
                 && update.values.unpack(values.len()) == Ok(Vector(values))
         });
@@ -38,9 +38,13 @@ impl ExactlyOnce {
 impl Checker for ExactlyOnce {
     fn see(&mut self, record: &Record, station: StationId, what: &Happening) -> Checked {
         match *what {
-            Happening::Started => drop(self.cuts.remove(&station)),
-            Happening::Cut(fragment, base, values) => {
-                self.cuts.entry(station).or_default().push_back((fragment, base, values.to_vec()));
+            Happening::Started => drop(self.flushes.remove(&station)),
+            Happening::Flush(fragment, base, values) => {
+                self.flushes.entry(station).or_default().push_back((
+                    fragment,
+                    base,
+                    values.to_vec(),
+                ));
             }
             Happening::Event(Event::Accepted(update)) => self.accept(station, update)?,
             Happening::Event(Event::Recovered(update)) => {

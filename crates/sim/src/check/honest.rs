@@ -8,7 +8,7 @@ use crate::{Happening, Phase, Record, Scenario};
 const PROMISE: &str = "honest";
 
 pub struct Honest {
-    /// Stations whose trust the operator changes. Their rights differ between old books and new.
+    /// Stations whose trust the operator changes. Their rights differ between old metadata and new.
     reclassified: Vec<StationId>,
 }
 

@@ -75,7 +75,7 @@ pub(crate) fn all(scenario: &Scenario) -> Vec<Box<dyn Checker>> {
         Box::new(exactly_once::ExactlyOnce::default()),
         Box::new(stable::Stable::default()),
         Box::new(staleness::Staleness::new(scenario)),
-        Box::new(weight::Weight::new(scenario)),
+        Box::new(weight::Weighting::new(scenario)),
         Box::new(same_model::SameModel::new(scenario)),
         Box::new(norm_bound::NormBound::new(scenario)),
         Box::new(cut_off::CutOff::new(scenario)),

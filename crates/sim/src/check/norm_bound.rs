@@ -37,7 +37,7 @@ impl Checker for NormBound {
         for fragment in record.layout.fragment_ids() {
             let is_sealed = |_: &_| !record.holds_flip(station, fragment, node);
             let Some(params) = node.params(fragment).filter(is_sealed) else { continue };
-            let round = node.chain().books().marks[fragment.index()].round;
+            let round = node.chain().metadata().marks[fragment.index()].round;
             let seen =
                 self.seen.entry((station, fragment)).or_insert_with(|| (round, params.clone()));
             if Arc::ptr_eq(&seen.1, params) {

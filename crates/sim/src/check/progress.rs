@@ -126,7 +126,7 @@ pub fn is_over(world: &World) -> Checked {
 /// The run has closed, at every station.
 pub fn has_closed(world: &World) -> Checked {
     for (id, node) in world.honest_nodes() {
-        require!(node.chain().books().mandate.closed, "the run never closes at station {id}");
+        require!(node.chain().metadata().admin.closed, "the run never closes at station {id}");
     }
     Ok(())
 }

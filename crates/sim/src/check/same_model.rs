@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use relaywood_optim::Params;
 use relaywood_proto::{
-    Amendment, Change, Digest, Event, FragmentId, Message, Node, Parcel, Round, StationId, Terms,
-    Trust, Update, Vector, Verdict,
+    Amendment, Change, Digest, Event, FragmentId, Message, Node, Parcel, Round, RoundParams,
+    StationId, Trust, Update, Vector, Verdict,
 };
 
 use super::{Checked, Checker, Violation, require};
@@ -16,7 +16,7 @@ const PROMISE: &str = "same model";
 
 pub struct SameModel {
     stations: u32,
-    removal_ordered: bool,
+    removal_commanded: bool,
     /// The digest of each fragment's first state.
     first: Vec<Digest>,
     /// The state after each round, replayed from what the origins accepted, by its digest.
@@ -42,7 +42,7 @@ impl SameModel {
         let firsts: Vec<_> = layout.fragment_ids().map(first).collect();
         SameModel {
             stations: stations as u32,
-            removal_ordered: false,
+            removal_commanded: false,
             first: firsts.iter().map(Digest::of_params).collect(),
             replay: firsts.into_iter().map(|params| (Digest::of_params(&params), params)).collect(),
             reached: vec![Round(0); stations],
@@ -56,16 +56,16 @@ impl SameModel {
         let (round, fragment) = (seal.round, record.layout.fragment_of(seal.round));
         let mut sum = Vector::zeros(record.layout.len(fragment));
         // A removal takes effect once the station has given up any seat.
-        if self.removal_ordered && seal.stations + 1 == self.stations {
-            (self.stations, self.removal_ordered) = (seal.stations, false);
+        if self.removal_commanded && seal.stations + 1 == self.stations {
+            (self.stations, self.removal_commanded) = (seal.stations, false);
         }
         require!(seal.stations == self.stations, "round {round} divides by {}", seal.stations);
-        self.removal_ordered |= seal.amendments.iter().any(is_removal);
+        self.removal_commanded |= seal.amendments.iter().any(is_removal);
         for entry in manifest.iter().filter(|entry| !record.is_liar(entry.id.origin)) {
             let update = &record.updates[&entry.id].update;
             require!(update.fragment == fragment, "{} went to the wrong fragment", entry.id);
             let share =
-                seal.terms.and_then(|t| contribution(update, entry.verdict, t, sum.0.len()));
+                seal.round_params.and_then(|t| contribution(update, entry.verdict, t, sum.0.len()));
             require!(share.is_some(), "round {round} gives {} no value", entry.id);
             share.inspect(|share| sum.add(share));
         }
@@ -76,7 +76,9 @@ impl SameModel {
         require!(idle || seal.step.is_some(), "round {round} takes no step with its sum");
 
         let before = &self.replay[&self.state(record, fragment, Round(round.0 - 1))];
-        let unit = seal.terms.map_or(0.0, |terms| terms.scale.grid / self.stations as f32);
+        let unit = seal
+            .round_params
+            .map_or(0.0, |round_params| round_params.scale.quant_step / self.stations as f32);
         let after = seal.step.map_or(before.clone(), |step| before.stepped(&step, &sum.0, unit));
         require!(
             Digest::of_params(&after) == seal.state,
@@ -106,7 +108,8 @@ impl SameModel {
         if entries.clone().next().is_none() {
             return Ok(honest);
         }
-        let cap = seal.terms.map_or(0.0, |terms| terms.cap_steps(self.stations));
+        let cap =
+            seal.round_params.map_or(0.0, |round_params| round_params.cap_steps(self.stations));
         let mut sums = parcels.into_iter().flatten().filter_map(|parcel| {
             let mut sum = parcel.sum.unpack(honest.0.len()).ok()?;
             let lawful = parcel.manifest.iter().eq(entries.clone()) && sum.norm() <= cap;
@@ -120,20 +123,25 @@ impl SameModel {
 }
 
 fn is_removal(amendment: &Amendment) -> bool {
-    let Amendment::Order(order) = amendment else { return false };
-    matches!(&order.change, Change::Amend(_, station) if station.trust == Trust::Removed)
+    let Amendment::AdminCommand(command) = amendment else { return false };
+    matches!(&command.change, Change::Amend(_, station) if station.trust == Trust::Removed)
 }
 
 /// What an update adds to a round's sum, by the rule as the docs give it.
-fn contribution(update: &Update, verdict: Verdict, terms: Terms, len: usize) -> Option<Vector> {
+fn contribution(
+    update: &Update,
+    verdict: Verdict,
+    round_params: RoundParams,
+    len: usize,
+) -> Option<Vector> {
     let weight = match verdict {
         Verdict::Full => 1.0,
         Verdict::DownWeighted { age } => {
-            (f64::from(terms.staleness_bound) / f64::from(age)).powi(2)
+            (f64::from(round_params.staleness_bound) / f64::from(age)).powi(2)
         }
         Verdict::Refused { .. } => 0.0,
     };
-    let factor = weight * (f64::from(update.grid) / f64::from(terms.scale.grid));
+    let factor = weight * (f64::from(update.quant_step) / f64::from(round_params.scale.quant_step));
     let seed = u64::from(update.id.incarnation.0) << 32 | u64::from(update.id.sequence);
     let values = update.values.unpack(len).ok()?;
     Some(if factor == 1.0 { values } else { values.scaled(factor, seed) })
@@ -187,7 +195,7 @@ impl Checker for SameModel {
         let is_astray = record.branches.switches > 0 && record.phase < Phase::Steady;
         for fragment in record.layout.fragment_ids() {
             let state = match is_astray {
-                true => node.chain().books().marks[fragment.index()].state,
+                true => node.chain().metadata().marks[fragment.index()].state,
                 false => self.state(record, fragment, round),
             };
             let expected = self.replay.get(&state);

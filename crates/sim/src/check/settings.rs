@@ -14,8 +14,8 @@ pub struct Settings;
 impl Checker for Settings {
     fn see(&mut self, record: &Record, _: StationId, _: &Happening) -> Checked {
         for amendment in record.fresh_seal().iter().flat_map(|sealed| &sealed.seal.amendments) {
-            if let Amendment::Terms(terms) = amendment {
-                let clip = terms.scale.clip;
+            if let Amendment::RoundParams(round_params) = amendment {
+                let clip = round_params.scale.clip;
                 require!(HONEST_CLIPS.contains(&clip), "a clip of {clip} fits no honest norm");
             }
         }

@@ -28,8 +28,10 @@ impl Checker for Staleness {
             self.unchecked = Some(station);
         }
         let Some(sealed) = record.fresh_seal() else { return Ok(()) };
-        let (round, Some(terms)) = (sealed.seal.round, sealed.seal.terms) else { return Ok(()) };
-        let used = [terms.staleness_bound, terms.refuse_after];
+        let (round, Some(round_params)) = (sealed.seal.round, sealed.seal.round_params) else {
+            return Ok(());
+        };
+        let used = [round_params.staleness_bound, round_params.refuse_after];
         let obeyed =
             self.limits.iter().zip(used).all(|(set, used)| set.is_none_or(|set| set == used));
         require!(obeyed, "round {round} has the limits {used:?}, not {:?}", self.limits);
@@ -40,10 +42,10 @@ impl Checker for Staleness {
                 "{id} is in round {round}, which its work had already seen"
             );
             let sweeps = (round.since(base) / u64::from(record.layout.fragments)) as u32;
-            let age = sweeps.max(record.updates[&id].update.weight.backlog);
+            let age = sweeps.max(record.updates[&id].update.weighting.backlog);
             let due = match age {
-                _ if age > terms.refuse_after => Verdict::Refused { age },
-                _ if age > terms.staleness_bound => Verdict::DownWeighted { age },
+                _ if age > round_params.refuse_after => Verdict::Refused { age },
+                _ if age > round_params.staleness_bound => Verdict::DownWeighted { age },
                 _ => Verdict::Full,
             };
             // Only its origin knows an update's base, so a liar chooses its own verdicts.
@@ -66,7 +68,8 @@ impl Checker for Staleness {
             }
         }
         for (origin, refused) in origins.zip(refusals) {
-            let shown = chain.books().ledger.account(origin).map_or(0, |account| account.refused);
+            let shown =
+                chain.metadata().ledger.account(origin).map_or(0, |account| account.refused);
             require!(
                 shown as usize == refused,
                 "{station} shows {shown} refusals of {origin}'s {refused}"

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Error, Result};
 
-/// The longest name or address. Every station holds the roster, and it travels with the books.
+/// The longest name or address. Every station holds the roster, and it travels with the metadata.
 const MAX_TEXT_LEN: usize = 260;
 
 /// A station's request for a place on the roster. Nothing in it is secret.

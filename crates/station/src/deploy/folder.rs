@@ -120,7 +120,7 @@ impl Folder {
             ));
         }
         let identity = Identity::load(&path.join("key"))?;
-        let id = invitation.books().roster.find(&identity.public_key());
+        let id = invitation.metadata().roster.find(&identity.public_key());
         let id = id.ok_or_else(|| Error::NotOnRoster(invitation.genesis.name.clone()))?;
         Ok(Folder { path: path.to_owned(), identity, invitation, id })
     }
@@ -149,7 +149,7 @@ impl Folder {
         let local: Local = read_toml(&self.path.join("station.toml"))?;
         let (genesis, identity) = (self.genesis().clone(), self.identity.clone());
         let mut config = Config::new(genesis, identity, self.state(), self.path.join("record"));
-        config.excerpt.clone_from(&self.invitation.excerpt);
+        config.sealed_metadata.clone_from(&self.invitation.sealed_metadata);
         let card = Card::load(&self.path.join("card.toml"))?;
         config.listen = local.listen.or(card.address.as_deref().map(on_all_addresses));
         if let Some(megabytes) = local.record_mb {
@@ -207,12 +207,12 @@ impl Folder {
     pub fn export(&self, to: &Path) -> Result<Exported> {
         let (genesis, state) = (self.genesis(), self.state());
         let read = |file| disk::peek(&state, genesis.digest(), self.id, file);
-        let chain = saved_chain(genesis, &read(File::Books)?)?;
+        let chain = saved_chain(genesis, &read(File::Metadata)?)?;
         let layout = chain.layout();
-        let is_final = chain.books().mandate.closed;
+        let is_final = chain.metadata().admin.closed;
         let mut exported = Exported { round: Round(0), whole_until: Round(u64::MAX), is_final };
         let mut weights = vec![0.0; layout.parameters];
-        for (id, mark) in layout.fragment_ids().zip(&chain.books().marks) {
+        for (id, mark) in layout.fragment_ids().zip(&chain.metadata().marks) {
             let saved = saved_params(layout, id, &read(File::Fragment(id))?)?;
             let problem = "there is no checkpoint of the whole model yet: try again shortly";
             let (round, params) = saved.ok_or_else(|| Error::bad_file(&state, problem))?;

@@ -5,7 +5,7 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use relaywood_proto::{Books, Chain, Digest, Excerpt, Genesis};
+use relaywood_proto::{Chain, Digest, Genesis, Metadata, SealedMetadata};
 use serde::{Deserialize, Serialize};
 
 use crate::disk::replace_file;
@@ -17,8 +17,8 @@ const RUN: &str = "run";
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Invitation {
     pub genesis: Arc<Genesis>,
-    /// The books at the time, which name the stations that have been added since the genesis.
-    pub excerpt: Option<Excerpt>,
+    /// The metadata at the time, which name the stations that have been added since the genesis.
+    pub sealed_metadata: Option<SealedMetadata>,
 }
 
 impl Invitation {
@@ -46,10 +46,10 @@ impl Invitation {
         replace_file(&folder.join(RUN), |file| file.write_all(&bytes))
     }
 
-    pub fn books(&self) -> Books {
-        match &self.excerpt {
-            Some(excerpt) => excerpt.books.clone(),
-            None => Chain::found(&self.genesis).books().clone(),
+    pub fn metadata(&self) -> Metadata {
+        match &self.sealed_metadata {
+            Some(sealed_metadata) => sealed_metadata.metadata.clone(),
+            None => Chain::found(&self.genesis).metadata().clone(),
         }
     }
 }

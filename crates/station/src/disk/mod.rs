@@ -118,7 +118,7 @@ impl StateFolder {
                     "Its intact records are kept; an unsealed update in the rest is lost"
                 }
                 File::Council => "The station will rejoin the council as a new member",
-                File::Books | File::Fragment(_) | File::Seals(_) => {
+                File::Metadata | File::Fragment(_) | File::Seals(_) => {
                     "It will be fetched again from a neighbour"
                 }
             };
@@ -138,7 +138,7 @@ impl StateFolder {
         reports: UnboundedSender<DiskEvent>,
     ) -> Result<Disk> {
         let fragments = genesis.settings.layout.fragment_ids().map(File::Fragment);
-        for file in [File::Outbox, File::Council, File::Books]
+        for file in [File::Outbox, File::Council, File::Metadata]
             .into_iter()
             .chain(File::SEALS)
             .chain(fragments)
@@ -180,7 +180,7 @@ impl Disk {
             File::Outbox => &self.outbox,
             File::Council => &self.council,
             File::Seals(_) => &self.seals,
-            File::Books | File::Fragment(_) => &self.checkpoint,
+            File::Metadata | File::Fragment(_) => &self.checkpoint,
         };
         writer.submit(ticket, write);
     }

@@ -49,12 +49,15 @@ mod tests {
     fn the_checkpoints_of_the_last_two_full_hours_are_kept() {
         let folder = tempfile::tempdir().unwrap();
         let (path, start, mut older) =
-            (folder.path().join("books"), Instant::now(), Older::default());
+            (folder.path().join("metadata"), Instant::now(), Older::default());
         for minute in (0..=200).step_by(10) {
             older.before_replacing(&path, start + Duration::from_secs(60 * minute));
             replace_file(&path, |file| write!(file, "{minute}")).unwrap();
         }
         let read = |name| fs::read_to_string(folder.path().join(name)).unwrap();
-        assert_eq!(["books", "older-1/books", "older-2/books"].map(read), ["200", "170", "110"]);
+        assert_eq!(
+            ["metadata", "older-1/metadata", "older-2/metadata"].map(read),
+            ["200", "170", "110"]
+        );
     }
 }

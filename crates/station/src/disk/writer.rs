@@ -159,7 +159,7 @@ impl Worker {
             return log.append(&write.records);
         }
         self.before_replace.as_mut().map_or(Ok(()), |before| before())?;
-        if matches!(write.file, File::Books | File::Fragment(_)) {
+        if matches!(write.file, File::Metadata | File::Fragment(_)) {
             self.older.before_replacing(log.path(), Instant::now());
         }
         log.replace(&write.records)

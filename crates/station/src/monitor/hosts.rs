@@ -16,7 +16,8 @@ pub(super) struct Hosts(Vec<String>);
 impl Hosts {
     /// `localhost`, and whatever the station's owner has called it.
     pub fn new(config: &Config, me: StationId) -> Hosts {
-        let roster = config.excerpt.as_ref().map_or(&config.genesis.roster, |e| &e.books.roster);
+        let roster =
+            config.sealed_metadata.as_ref().map_or(&config.genesis.roster, |e| &e.metadata.roster);
         let mut names = config.monitor_hosts.clone();
         names.push("localhost".to_owned());
         names.extend(roster.get(me).and_then(|station| station.address.clone()));

@@ -56,7 +56,7 @@ impl Logger {
             Event::Leading(true) => info!("leads the council"),
             Event::Leading(false) => info!("no longer leads the council"),
             Event::Restored { round, from: Some(from) } => {
-                info!(round = round.0, from = from.0, "skipped ahead to a neighbour's books");
+                info!(round = round.0, from = from.0, "skipped ahead to a neighbour's metadata");
             }
             Event::Restored { round, from: None } => {
                 info!(round = round.0, "started from its disk")

@@ -1,13 +1,13 @@
 //! Prometheus metrics. `docs/monitoring.md` lists them.
 //!
 //! No metric has a label for each station, so scraping every station costs in proportion to their
-//! number. The run's own figures come from the bulletin, and a scrape adds no traffic to the tree.
+//! number. The run's own figures come from the run summary, and a scrape adds no traffic to the tree.
 
 use parking_lot::Mutex;
 use prometheus::core::Collector;
 use prometheus::proto::MetricFamily;
 use prometheus::{CounterVec, GaugeVec, Histogram, HistogramOpts, Opts, TextEncoder};
-use relaywood_proto::{Bulletin, Condition, Event, Micros, Stopwatch, Verdict};
+use relaywood_proto::{Condition, Event, Micros, RunSummary, Stopwatch, Verdict};
 
 use super::{Sources, Verdicts, seconds};
 use crate::{Result, Status};
@@ -123,23 +123,23 @@ impl Scrape {
         self.put("received_bytes_total", "Bytes received from them.", status.received_bytes as f64);
     }
 
-    fn put_bulletin(&mut self, bulletin: &Bulletin) {
-        let conditions = Condition::ALL.iter().zip(bulletin.conditions);
+    fn put_run_summary(&mut self, run_summary: &RunSummary) {
+        let conditions = Condition::ALL.iter().zip(run_summary.conditions);
         let conditions = conditions.map(|(condition, count)| ([condition.name()], count.into()));
         self.put_all("run_stations", "The run's stations.", ["condition"], conditions);
-        self.put("run_steps_per_second", "All the trainers' steps.", bulletin.steps_per_s);
-        if bulletin.steps_per_s == 0.0 {
+        self.put("run_steps_per_second", "All the trainers' steps.", run_summary.steps_per_s);
+        if run_summary.steps_per_s == 0.0 {
             return;
         }
-        if bulletin.loss != 0.0 {
-            self.put("run_loss", "The stations' trimmed mean training loss.", bulletin.loss);
+        if run_summary.loss != 0.0 {
+            self.put("run_loss", "The stations' trimmed mean training loss.", run_summary.loss);
         }
         let spread = |values: [u32; 3], unit: f64| {
             let stations = ["median", "p99", "worst"].into_iter().zip(values);
             stations.map(move |(station, value)| ([station], f64::from(value) * unit))
         };
         let (ages, deliveries) =
-            (spread(bulletin.staleness, 1.0), spread(bulletin.delivery_ms, 1e-3));
+            (spread(run_summary.staleness, 1.0), spread(run_summary.delivery_ms, 1e-3));
         self.put_all("run_update_age_sweeps", "Updates' ages when sealed.", ["over"], ages);
         self.put_all("run_delivery_seconds", "From acceptance to seal.", ["over"], deliveries);
     }
@@ -154,11 +154,11 @@ impl Sources {
 
         let node = self.shared.node.lock();
         let (now, sealed_at, chain) = (self.shared.now(), node.sealed_at(), node.chain().clone());
-        let bulletin =
+        let run_summary =
             node.bulletins().next_back().filter(|(at, _)| now - at < node.silence_limit()).cloned();
         drop(node);
 
-        // A station that has halted on its books may have only the genesis, and not be in that.
+        // A station that has halted on its metadata may have only the genesis, and not be in that.
         let (id, version) = (self.me.to_string(), env!("CARGO_PKG_VERSION"));
         let me = chain.roster().0.get(self.me.index());
         let (name, region) = me.map(|me| (&*me.name, me.region.to_string())).unwrap_or_default();
@@ -170,16 +170,16 @@ impl Sources {
             info,
         );
         scrape.put("seal_age_seconds", "Time since a seal last arrived.", seconds(now - sealed_at));
-        let Verdicts { full, down_weighted, refused } = Verdicts::in_books(chain.books());
+        let Verdicts { full, down_weighted, refused } = Verdicts::in_metadata(chain.metadata());
         let counts = Verdict::NAMES.into_iter().zip([full, down_weighted, refused]);
         let counts = counts.map(|(verdict, count)| ([verdict], count as f64));
         // A gauge, because a restarted station goes back to its checkpoint's count, and not to zero.
         scrape.put_all("run_sealed_updates", "All updates in the ledger.", ["verdict"], counts);
-        if let Some(terms) = chain.latest_terms() {
+        if let Some(round_params) = chain.latest_round_params() {
             let help = "Older updates are down-weighted.";
-            scrape.put("run_staleness_bound_sweeps", help, terms.staleness_bound);
+            scrape.put("run_staleness_bound_sweeps", help, round_params.staleness_bound);
         }
-        bulletin.inspect(|(_, bulletin)| scrape.put_bulletin(bulletin));
+        run_summary.inspect(|(_, run_summary)| scrape.put_run_summary(run_summary));
 
         let Meters { delivery, staleness, settled, parent_changes, .. } = &self.meters;
         let counted: [&dyn Collector; 4] = [delivery, staleness, settled, parent_changes];

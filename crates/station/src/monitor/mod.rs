@@ -41,7 +41,7 @@ pub const ADDRESS_FILE: &str = "monitor";
 /// Whether a station serves its monitor, and where.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub enum Monitoring {
-    /// It does not. The station still takes part in the census.
+    /// It does not. The station still takes part in telemetry.
     #[default]
     Off,
     /// At [`DEFAULT_ADDRESS`], or on any free loopback port if that one is taken.

@@ -110,7 +110,7 @@ impl Endpoint {
     async fn identify(&self, opening: Opening) -> io::Result<(Caller, TlsConnection)> {
         let (mut stream, key) = self.tls.accept(opening).await?;
         let hello: Hello = greeting::receive(&mut stream, MAX_GREETING_LEN).await?;
-        let admitted = hello.admit(&key, self.run, self.shared.node.lock().chain().books());
+        let admitted = hello.admit(&key, self.run, self.shared.node.lock().chain().metadata());
         let answer: Answer = admitted.clone().map(drop);
         greeting::send(&mut stream, &answer).await?;
         match admitted {

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use relaywood_proto::{Books, Digest, PublicKey, StationId};
+use relaywood_proto::{Digest, Metadata, PublicKey, StationId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -35,7 +35,12 @@ impl Hello {
     }
 
     /// Who is calling, if they belong here.
-    pub fn admit(&self, key: &PublicKey, run: Digest, books: &Books) -> Result<Caller, String> {
+    pub fn admit(
+        &self,
+        key: &PublicKey,
+        run: Digest,
+        metadata: &Metadata,
+    ) -> Result<Caller, String> {
         if self.version != VERSION {
             let theirs = self.version;
             return Err(format!("it speaks version {VERSION} of the protocol, and you {theirs}"));
@@ -43,10 +48,10 @@ impl Hello {
         if self.run != run {
             return Err(format!("it is in run {run:?}, and you are in run {:?}", self.run));
         }
-        if books.mandate.operator == Some(*key) {
+        if metadata.admin.operator == Some(*key) {
             return Ok(Caller::Operator);
         }
-        let roster = &books.roster;
+        let roster = &metadata.roster;
         roster.find(key).map(Caller::Station).ok_or_else(|| {
             match roster.0.iter().any(|station| station.key == *key) {
                 true => "you have been removed from the roster".to_owned(),

@@ -191,10 +191,10 @@ impl Network {
 
     /// Hangs up on stations that have been removed from the roster.
     pub fn follow_roster(&mut self, node: &mut Node, now: Micros) {
-        if Arc::ptr_eq(&self.roster, &node.chain().books().roster) {
+        if Arc::ptr_eq(&self.roster, &node.chain().metadata().roster) {
             return;
         }
-        self.roster = node.chain().books().roster.clone();
+        self.roster = node.chain().metadata().roster.clone();
         for (link, _) in self.handles.extract_if(|link, _| self.roster.get(link.peer()).is_none()) {
             node.handle_disconnected(now, link);
         }

@@ -2,7 +2,9 @@
 
 use std::io;
 
-use relaywood_proto::{Digest, Excerpt, Micros, Node, Order, Roster, StationId, Status};
+use relaywood_proto::{
+    AdminCommand, Digest, Micros, Node, Roster, SealedMetadata, StationId, Status,
+};
 use serde::{Deserialize, Serialize};
 
 use super::greeting::{self, Answer, Hello, MAX_GREETING_LEN};
@@ -10,7 +12,7 @@ use super::tls::{Tls, TlsConnection};
 use super::transport::{Tcp, Transport};
 use crate::shared::Shared;
 
-/// Room for the books of a very large run.
+/// Room for the metadata of a very large run.
 const MAX_LEN: usize = 16 << 20;
 
 /// What the operator can ask.
@@ -18,12 +20,12 @@ const MAX_LEN: usize = 16 << 20;
 pub enum Request {
     /// Only reply.
     Status,
-    /// Send the newest seal and the books.
-    Books,
-    /// Have this order sealed. Only the leader can.
-    Order(Box<Order>),
-    /// Go on from these books, under a new council.
-    Refound(Box<Excerpt>),
+    /// Send the newest seal and the metadata.
+    Metadata,
+    /// Have this command sealed. Only the leader can.
+    AdminCommand(Box<AdminCommand>),
+    /// Go on from this metadata, under a new council.
+    Refound(Box<SealedMetadata>),
 }
 
 /// Every reply has the station's status, taken after it has dealt with the request.
@@ -31,7 +33,7 @@ pub enum Request {
 pub struct Reply {
     pub status: Status,
     pub epoch: u32,
-    pub books: Option<Excerpt>,
+    pub metadata: Option<SealedMetadata>,
 }
 
 /// The station's side, once the caller has proved to be the operator.
@@ -45,14 +47,14 @@ pub async fn serve(stream: &mut TlsConnection, shared: &Shared) -> io::Result<()
 }
 
 fn answer(node: &mut Node, now: Micros, request: Request) -> Result<Reply, String> {
-    let books = match request {
+    let metadata = match request {
         Request::Status => Ok(None),
-        Request::Books => Ok(node.chain().excerpt()),
-        Request::Order(order) => node.handle_order(now, *order).map(|()| None),
+        Request::Metadata => Ok(node.chain().sealed_metadata()),
+        Request::AdminCommand(command) => node.handle_command(now, *command).map(|()| None),
         Request::Refound(start) => node.handle_refounding(now, *start).map(|()| None),
     };
-    let books = books.map_err(|rejection| format!("the request {rejection}"))?;
-    Ok(Reply { status: node.status(), epoch: node.chain().books().mandate.epoch(), books })
+    let metadata = metadata.map_err(|rejection| format!("the request {rejection}"))?;
+    Ok(Reply { status: node.status(), epoch: node.chain().metadata().admin.epoch(), metadata })
 }
 
 /// The operator's side.

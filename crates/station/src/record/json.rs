@@ -59,10 +59,10 @@ fn describe(fact: &Fact) -> (&'static str, Value) {
 }
 
 fn logged(update: &Logged) -> Value {
-    let Logged { id, fragment, base, weight, grid, checksum, values, len } = update;
+    let Logged { id, fragment, base, weighting, quant_step, checksum, values, len } = update;
     let mut fields = json!({
-        "id": id.to_string(), "fragment": fragment, "base": base, "grid": grid, "checksum": checksum,
-        "mass": weight.mass, "backlog": weight.backlog, "capped": weight.capped,
+        "id": id.to_string(), "fragment": fragment, "base": base, "quant_step": quant_step, "checksum": checksum,
+        "weight": weighting.weight, "backlog": weighting.backlog, "capped": weighting.capped,
     });
     if let Some(values) = values {
         fields["values"] = json!(values.unpack(*len as usize).ok().map(|vector| vector.0));
@@ -75,7 +75,7 @@ fn applied(seal: &Applied) -> Value {
         "round": seal.round,
         "fragment": seal.fragment,
         "stations": seal.stations,
-        "terms": seal.terms,
+        "round_params": seal.round_params,
         "step": seal.step,
         "sum": seal.sum.to_string(),
         "checksum": seal.checksum,
@@ -91,7 +91,7 @@ fn applied(seal: &Applied) -> Value {
         fields[key] = verdicts[key].take();
     }
     for refusal in fields["refused"].as_array_mut().into_iter().flatten() {
-        refusal["reason"] = json!(refusal_reason(seal.terms));
+        refusal["reason"] = json!(refusal_reason(seal.round_params));
     }
     fields
 }

@@ -16,12 +16,12 @@ use std::path::{Path, PathBuf};
 use relaywood_optim::Step;
 use relaywood_proto::{
     Amendment, Digest, Entry, FragmentId, Incarnation, Packed, PackedManifest, Rejection, Round,
-    StationId, Terms, UpdateId, Verdict, Weight,
+    RoundParams, StationId, UpdateId, Verdict, Weighting,
 };
 use serde::{Deserialize, Serialize};
 
 pub use self::query::{
-    Coverage, Ruling, SealedSequences, each_verdict, has_accepted, refusal_reason, saved_books,
+    Coverage, Ruling, SealedSequences, each_verdict, has_accepted, refusal_reason, saved_metadata,
 };
 pub use self::reader::Reader;
 pub(crate) use self::recorder::Recorder;
@@ -96,7 +96,7 @@ pub enum Fact<M = Vec<Entry>> {
         /// The L2 distance between the weights before and after.
         moved: f32,
     },
-    /// The station's books became those of a round that it did not reach seal by seal.
+    /// The station's metadata became those of a round that it did not reach seal by seal.
     Restored {
         /// The round.
         round: Round,
@@ -146,9 +146,9 @@ pub struct Logged {
     /// The newest sealed round that all of its work had seen.
     pub base: Round,
     /// How much work it stands for.
-    pub weight: Weight,
+    pub weighting: Weighting,
     /// The size of one step of its values.
-    pub grid: f32,
+    pub quant_step: f32,
     /// The linear checksum of its values.
     pub checksum: u32,
     /// Its values, if the record keeps vectors.
@@ -168,8 +168,8 @@ pub struct Applied<M = Vec<Entry>> {
     pub manifest: M,
     /// The n by which the sum was divided.
     pub stations: u32,
-    /// The round's terms.
-    pub terms: Option<Terms>,
+    /// The round's parameters.
+    pub round_params: Option<RoundParams>,
     /// The optimiser's step.
     pub step: Option<Step>,
     /// The digest of the sum.

@@ -4,16 +4,20 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::path::Path;
 
-use relaywood_proto::{Account, Entry, Excerpt, File, Incarnation, Round, Terms, UpdateId};
+use relaywood_proto::{
+    Account, Entry, File, Incarnation, Round, RoundParams, SealedMetadata, UpdateId,
+};
 use serde::Serialize;
 
 use super::{Applied, Fact, REFUSALS, Reader};
 use crate::{Error, Result, disk};
 
-/// Why a round with these terms refused an update.
-pub fn refusal_reason(terms: Option<Terms>) -> String {
-    let known = |terms: Terms| format!("older than the limit of {} sweeps", terms.refuse_after);
-    terms.map_or("older than the limit then in force".into(), known)
+/// Why a round with these round parameters refused an update.
+pub fn refusal_reason(round_params: Option<RoundParams>) -> String {
+    let known = |round_params: RoundParams| {
+        format!("older than the limit of {} sweeps", round_params.refuse_after)
+    };
+    round_params.map_or("older than the limit then in force".into(), known)
 }
 
 /// What a search of a record came across, besides the verdicts that it was looking for.
@@ -64,8 +68,8 @@ pub struct Ruling {
     pub at_us: u64,
     /// The round that gave it.
     pub round: Round,
-    /// That round's terms, unless the station skipped its seal.
-    pub terms: Option<Terms>,
+    /// That round's parameters, unless the station skipped its seal.
+    pub round_params: Option<RoundParams>,
     /// The update and the verdict.
     pub entry: Entry,
 }
@@ -81,7 +85,7 @@ pub fn each_verdict<E: From<Error>>(
     };
     let mut without_seal = BTreeSet::new();
     let mut coverage = each_verdict_in(facts(record)?, |ruling| {
-        without_seal.extend(ruling.terms.is_none().then_some(ruling.entry.id));
+        without_seal.extend(ruling.round_params.is_none().then_some(ruling.entry.id));
         visit(ruling)
     })?;
     let refusals = record.join(REFUSALS);
@@ -104,14 +108,17 @@ fn each_verdict_in<E>(
     for fact in facts {
         match fact {
             Ok((at_us, Fact::Applied(seal))) if coverage.admit(&seal) => {
-                let Applied { round, terms, .. } = *seal;
-                let ruling = |entry: &Entry| Ruling { at_us, round, terms, entry: *entry };
+                let Applied { round, round_params, .. } = *seal;
+                let ruling = |entry: &Entry| Ruling { at_us, round, round_params, entry: *entry };
                 seal.manifest.iter().map(ruling).try_for_each(&mut visit)?;
             }
             Ok((at_us, Fact::Settled { id, outcome: Some((round, verdict)) }))
                 if !coverage.has(round) =>
             {
-                own.insert(id, Ruling { at_us, round, terms: None, entry: Entry { id, verdict } });
+                own.insert(
+                    id,
+                    Ruling { at_us, round, round_params: None, entry: Entry { id, verdict } },
+                );
             }
             Ok(_) => {}
             Err(error) => coverage.damage.push(error),
@@ -128,8 +135,8 @@ pub fn has_accepted(record: &Path, id: UpdateId) -> Result<bool> {
     Ok(facts.any(|fact| matches!(fact, Fact::Accepted(own) | Fact::Recovered(own) if own.id == id)))
 }
 
-/// The books in a station's latest checkpoint, if it has made one. They cover the whole run.
-pub fn saved_books(state: &Path, record: &Path) -> Result<Option<Excerpt>> {
+/// The metadata in a station's latest checkpoint, if it has made one. They cover the whole run.
+pub fn saved_metadata(state: &Path, record: &Path) -> Result<Option<SealedMetadata>> {
     let start = Reader::open(record)?.flatten().find_map(|line| match line.fact {
         Fact::Start { station, run, .. } | Fact::Continued { station, run, .. } => {
             Some((run, station))
@@ -137,7 +144,7 @@ pub fn saved_books(state: &Path, record: &Path) -> Result<Option<Excerpt>> {
         _ => None,
     });
     let Some((run, station)) = start else { return Ok(None) };
-    let records = disk::peek(state, run, station, File::Books)?;
+    let records = disk::peek(state, run, station, File::Metadata)?;
     let decode = |record: &bytes::Bytes| postcard::from_bytes(record);
     records.first().map(decode).transpose().map_err(|error| Error::bad_file(state, error))
 }

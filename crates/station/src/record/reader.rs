@@ -164,7 +164,7 @@ impl FileReader {
             fragment: packed.fragment,
             manifest,
             stations: packed.stations,
-            terms: packed.terms,
+            round_params: packed.round_params,
             step: packed.step,
             sum: packed.sum,
             checksum: packed.checksum,

@@ -110,10 +110,10 @@ impl Recorder {
     }
 
     fn logged(&self, update: &Update) -> Logged {
-        let Update { id, fragment, base, weight, grid, checksum, .. } = *update;
+        let Update { id, fragment, base, weighting, quant_step, checksum, .. } = *update;
         let values = self.keeps_vectors.then(|| update.values.clone());
         let len = self.layout.len(fragment) as u32;
-        Logged { id, fragment, base, weight, grid, checksum, values, len }
+        Logged { id, fragment, base, weighting, quant_step, checksum, values, len }
     }
 
     /// Gives the refusals in an event their second copy.
@@ -181,7 +181,7 @@ fn push_applied(
         fragment: layout.fragment_of(seal.round),
         manifest: packed,
         stations: seal.stations,
-        terms: seal.terms,
+        round_params: seal.round_params,
         step: seal.step,
         sum: seal.sum,
         checksum: seal.checksum,

@@ -14,7 +14,7 @@ const STATIONS_PER_JOB: usize = 64;
 ///
 /// It takes as many gradients as the real cluster does, for every rate tried.
 pub fn gossip(setup: &Setup, steps_per_s: &[f64], duration_s: f64) -> Tuned {
-    tune(setup.rate_hint, |rate| gossip_at(setup, steps_per_s, duration_s, rate))
+    tune(setup.learning_rate, |rate| gossip_at(setup, steps_per_s, duration_s, rate))
 }
 
 fn gossip_at(setup: &Setup, steps_per_s: &[f64], duration_s: f64, rate: f32) -> Curve {

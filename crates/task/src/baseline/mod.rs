@@ -47,7 +47,7 @@ pub struct Setup<'a> {
     /// Fixes the minibatches.
     pub seed: u64,
     /// Where the search for the best rate starts.
-    pub rate_hint: f32,
+    pub learning_rate: f32,
 }
 
 /// `(share of the run done, test accuracy in percent)`, ending at 1.
@@ -67,9 +67,9 @@ pub struct Tuned {
 }
 
 /// Doubles or halves the rate until the best one has worse ones on both sides.
-fn tune(rate_hint: f32, run: impl Fn(f32) -> Curve + Sync) -> Tuned {
+fn tune(learning_rate: f32, run: impl Fn(f32) -> Curve + Sync) -> Tuned {
     let attempt = |octave: i32| {
-        let rate = rate_hint * (octave as f32).exp2();
+        let rate = learning_rate * (octave as f32).exp2();
         let curve = run(rate);
         Tuned { accuracy: curve.last().map_or(0.0, |end| end.1), rate, curve, grid: Vec::new() }
     };
@@ -184,7 +184,8 @@ mod tests {
         let task = Synthetic { stations: 8, regions: 8, alpha: 0.05, seed: 1 }.generate();
         let mlp = Mlp::new(task.test.features(), &[32], task.test.classes());
         let weights = &mlp.init(1);
-        let setup = Setup { task: &task, mlp: &mlp, weights, batch: 32, seed: 1, rate_hint: 0.1 };
+        let setup =
+            Setup { task: &task, mlp: &mlp, weights, batch: 32, seed: 1, learning_rate: 0.1 };
         let synchronous = synchronous(&setup, 200).accuracy;
         let relayed = relay_sgd(&setup, 200).accuracy;
         let gossip = gossip(&setup, &[0.3, 0.4, 0.6, 0.9, 1.3, 1.9, 2.8, 4.0], 200.0).accuracy;

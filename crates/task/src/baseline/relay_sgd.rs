@@ -10,7 +10,7 @@ use super::{Curve, Setup, Tuned, curve_point, schedule, tune};
 
 /// RelaySGD for `steps` steps, each as long as the slowest station's, at its best rate.
 pub fn relay_sgd(setup: &Setup, steps: usize) -> Tuned {
-    tune(setup.rate_hint, |rate| relay_sgd_at(setup, steps.max(1), rate))
+    tune(setup.learning_rate, |rate| relay_sgd_at(setup, steps.max(1), rate))
 }
 
 /// A sum of models, and how many there are in it.

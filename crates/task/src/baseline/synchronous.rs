@@ -10,7 +10,7 @@ const STATIONS_PER_JOB: usize = 16;
 
 /// Synchronous SGD for `steps` steps, at its best rate.
 pub fn synchronous(setup: &Setup, steps: usize) -> Tuned {
-    tune(setup.rate_hint, |rate| synchronous_at(setup, steps, rate))
+    tune(setup.learning_rate, |rate| synchronous_at(setup, steps, rate))
 }
 
 /// One run of synchronous SGD, whose schedule peaks at `rate`.

@@ -50,7 +50,7 @@ impl Operator {
 
         create_folder(&folder)?;
         let key_path = path.join("operator.key");
-        // A key that served another run would make that run's orders good in this one.
+        // A key that served another run would make that run's commands good in this one.
         let identity = Identity::generate();
         identity.save(&key_path)?;
         let mut settings = architecture.settings(&weights, &roster, rate, planned_s);
@@ -58,7 +58,7 @@ impl Operator {
         adjust(&mut settings);
         let genesis = Arc::new(Genesis::new(name, settings, roster, &weights, |_| true));
         invitation::copy(&start, &Invitation::weights_in(&folder))?;
-        let invitation = Invitation { genesis, excerpt: None };
+        let invitation = Invitation { genesis, sealed_metadata: None };
         invitation.save(&folder)?;
         Ok(Operator { path: path.to_owned(), identity, invitation })
     }

@@ -10,7 +10,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use relaywood_proto::{Books, Change, Excerpt, Genesis, Order, StationId, Status};
+use relaywood_proto::{AdminCommand, Change, Genesis, Metadata, SealedMetadata, StationId, Status};
 
 pub use self::founding::Founding;
 pub use self::recovery::Recovery;
@@ -22,10 +22,10 @@ use crate::{Error, Identity, Result};
 const RETRY_AFTER: Duration = Duration::from_millis(250);
 /// Longer than any election. A council without a leader for this long has lost its majority.
 const LEADERLESS_LIMIT: Duration = Duration::from_secs(10);
-/// How long an order may take to be sealed, once there is a leader.
-const ORDER_LIMIT: Duration = Duration::from_secs(120);
+/// How long a command may take to be sealed, once there is a leader.
+const COMMAND_LIMIT: Duration = Duration::from_secs(120);
 
-/// An operator's folder: the key that gives orders, and the invitation.
+/// An operator's folder: the key that gives commands, and the invitation.
 pub struct Operator {
     path: PathBuf,
     identity: Identity,
@@ -53,39 +53,42 @@ impl Operator {
         &self.invitation.genesis
     }
 
-    /// The books, as last seen.
-    pub fn books(&self) -> Books {
-        self.invitation.books()
+    /// The metadata, as last seen.
+    pub fn metadata(&self) -> Metadata {
+        self.invitation.metadata()
     }
 
     /// The run's clock, as last seen.
     pub fn elapsed_s(&self) -> f32 {
-        self.invitation.excerpt.as_ref().map_or(0.0, |seen| seen.seal.elapsed_ms as f32 / 1e3)
+        self.invitation
+            .sealed_metadata
+            .as_ref()
+            .map_or(0.0, |seen| seen.seal.elapsed_ms as f32 / 1e3)
     }
 
-    /// Asks every station that may relay for its status, and takes the newest books among them.
+    /// Asks every station that may relay for its status, and takes the newest metadata among them.
     pub fn statuses(&mut self) -> Result<Vec<(StationId, io::Result<Status>)>> {
         let replies = self.ask(self.relays(), Request::Status)?;
         if let Some((station, _)) = answered(&replies).max_by_key(|(_, reply)| progress(reply)) {
-            self.take_books(station)?;
+            self.take_metadata(station)?;
         }
         Ok(replies.into_iter().map(|(id, reply)| (id, reply.map(|reply| reply.status))).collect())
     }
 
-    /// Finds the leader, and takes its books.
+    /// Finds the leader, and takes its metadata.
     pub fn refresh(&mut self) -> Result<StationId> {
         // The council that we know of is asked first. If none of it leads, it may have been replaced.
         let (began, mut everyone) = (Instant::now(), false);
         loop {
-            let asked = if everyone { self.relays() } else { self.books().council };
+            let asked = if everyone { self.relays() } else { self.metadata().council };
             // Once the leader has answered, dead members need not be waited for.
-            let epoch = self.books().mandate.epoch();
+            let epoch = self.metadata().admin.epoch();
             let leads = |reply: &Reply| reply.status.leading && reply.epoch >= epoch;
             let replies = self.ask_until(asked, Request::Status, leads)?;
             let newest =
                 answered(&replies).max_by_key(|(_, r)| (r.epoch, r.status.leading, progress(r)));
             if let Some((station, reply)) = newest
-                && self.take_books(station)?
+                && self.take_metadata(station)?
                 && reply.status.leading
             {
                 return Ok(station);
@@ -98,25 +101,25 @@ impl Operator {
         }
     }
 
-    /// Has the council seal the change that `decide` makes of the latest books, if it makes one.
-    pub fn order(
+    /// Has the council seal the change that `decide` makes of the latest metadata, if it makes one.
+    pub fn command(
         &mut self,
         decide: impl FnOnce(&Operator) -> Result<Option<Change>>,
     ) -> Result<()> {
         let mut leader = self.refresh()?;
         let Some(change) = decide(self)? else { return Ok(()) };
-        let order = Order::sign(change, &self.books(), &self.identity)?;
+        let command = AdminCommand::sign(change, &self.metadata(), &self.identity)?;
         let began = Instant::now();
-        while self.books().mandate.orders() < order.warrant.number {
-            if began.elapsed() > ORDER_LIMIT || self.books().mandate.closed {
+        while self.metadata().admin.commands() < command.signature.number {
+            if began.elapsed() > COMMAND_LIMIT || self.metadata().admin.closed {
                 return Err(Error::Refused("the council has not sealed the order".to_owned()));
             }
             // A refusal only means that the lead has moved, or that the order is in already.
-            self.ask(vec![leader], Request::Order(Box::new(order.clone())))?;
+            self.ask(vec![leader], Request::AdminCommand(Box::new(command.clone())))?;
             std::thread::sleep(RETRY_AFTER);
             leader = self.refresh()?;
         }
-        if self.books().mandate.warrant != Some(order.warrant) {
+        if self.metadata().admin.signature != Some(command.signature) {
             return Err(Error::Refused("another order was given meanwhile: try again".to_owned()));
         }
         Ok(())
@@ -124,41 +127,43 @@ impl Operator {
 
     /// The stations worth asking: those that have an address, and are fully trusted.
     fn relays(&self) -> Vec<StationId> {
-        let roster = self.books().roster;
+        let roster = self.metadata().roster;
         roster.iter().map(|(id, _)| id).filter(|id| roster.may_relay(*id)).collect()
     }
 
-    /// A station's books, if it gives any that the genesis vouches for.
-    fn fetch_books(&self, station: StationId) -> Result<Option<Excerpt>> {
-        let reply = self.ask(vec![station], Request::Books)?.pop();
-        let founding = Invitation { excerpt: None, ..self.invitation.clone() }.books();
-        let is_genuine = |excerpt: &Excerpt| {
-            [&self.books(), &founding]
+    /// A station's metadata, if it gives any that the genesis vouches for.
+    fn fetch_metadata(&self, station: StationId) -> Result<Option<SealedMetadata>> {
+        let reply = self.ask(vec![station], Request::Metadata)?.pop();
+        let founding = Invitation { sealed_metadata: None, ..self.invitation.clone() }.metadata();
+        let is_genuine = |sealed_metadata: &SealedMetadata| {
+            [&self.metadata(), &founding]
                 .iter()
-                .any(|known| excerpt.check(known, &self.identity).is_ok())
+                .any(|known| sealed_metadata.check(known, &self.identity).is_ok())
         };
-        Ok(reply.and_then(|(_, reply)| reply.ok()?.books).filter(is_genuine))
+        Ok(reply.and_then(|(_, reply)| reply.ok()?.metadata).filter(is_genuine))
     }
 
-    /// Keeps a station's books, and says whether they have every order that we know of.
-    fn take_books(&mut self, station: StationId) -> Result<bool> {
-        let orders = |books: &Books| (books.mandate.epoch(), books.mandate.orders());
-        match self.fetch_books(station)? {
-            Some(excerpt) if orders(&excerpt.books) >= orders(&self.books()) => {
-                self.keep(excerpt).map(|()| true)
+    /// Keeps a station's metadata, and says whether they have every command that we know of.
+    fn take_metadata(&mut self, station: StationId) -> Result<bool> {
+        let commands = |metadata: &Metadata| (metadata.admin.epoch(), metadata.admin.commands());
+        match self.fetch_metadata(station)? {
+            Some(sealed_metadata)
+                if commands(&sealed_metadata.metadata) >= commands(&self.metadata()) =>
+            {
+                self.keep(sealed_metadata).map(|()| true)
             }
-            // Before the first seal, the genesis is all the books there are.
-            found => Ok(found.is_none() && self.invitation.excerpt.is_none()),
+            // Before the first seal, the genesis is all the metadata there are.
+            found => Ok(found.is_none() && self.invitation.sealed_metadata.is_none()),
         }
     }
 
-    fn keep(&mut self, excerpt: Excerpt) -> Result<()> {
-        self.invitation.excerpt = Some(excerpt);
+    fn keep(&mut self, sealed_metadata: SealedMetadata) -> Result<()> {
+        self.invitation.sealed_metadata = Some(sealed_metadata);
         self.invitation.save(&self.invitation())
     }
 
     fn no_leader(&self, replies: &Replies) -> Error {
-        let Books { roster, council, .. } = self.books();
+        let Metadata { roster, council, .. } = self.metadata();
         let seats = replies.iter().filter(|(id, _)| council.contains(id));
         let describe = |(id, reply): &(StationId, io::Result<Reply>)| match reply {
             Ok(reply) => {

@@ -37,7 +37,7 @@ impl Operator {
                 return Err(Error::Refused("the council has a leader, and needs no help".into()));
             }
         }
-        let roster = self.books().ordered_roster();
+        let roster = self.metadata().commanded_roster();
         let listening = roster.iter().filter(|(_, station)| station.address.is_some());
         let replies = self.ask(listening.map(|(id, _)| id).collect(), Request::Status)?;
         let newest = answered(&replies).map(|(_, reply)| progress(reply)).max();
@@ -53,18 +53,18 @@ impl Operator {
         });
         let founder = best.ok_or_else(nobody)?.0;
 
-        let start = self.fetch_books(founder)?.ok_or_else(nobody)?;
-        if start.books.mandate.epoch() < self.books().mandate.epoch() {
+        let start = self.fetch_metadata(founder)?.ok_or_else(nobody)?;
+        if start.metadata.admin.epoch() < self.metadata().admin.epoch() {
             return Err(Error::Refused("only stations of an earlier epoch answer".to_owned()));
         }
         if !accept_loss {
-            let epoch = start.books.mandate.epoch();
+            let epoch = start.metadata.admin.epoch();
             let in_epoch = answered(&replies).filter(|(_, reply)| reply.epoch == epoch);
             let stable = in_epoch.map(|(id, reply)| (id, reply.status.stable)).collect();
-            check_nothing_is_lost((&roster, &start.books.council), start.seal.round, &stable)?;
+            check_nothing_is_lost((&roster, &start.metadata.council), start.seal.round, &stable)?;
         }
         let start = start.refound(founder, &self.identity)?;
-        let (epoch, round) = (start.books.mandate.epoch(), start.seal.round);
+        let (epoch, round) = (start.metadata.admin.epoch(), start.seal.round);
         let request = Request::Refound(Box::new(start.clone()));
         for (_, reply) in self.ask(vec![founder], request.clone())? {
             reply.map_err(|error| Error::Refused(format!("the founder failed: {error}")))?;

@@ -31,7 +31,7 @@ impl Operator {
     ) -> Result<Replies> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
         let runtime = runtime.map_err(Error::Threads)?;
-        let (run, roster) = (self.genesis().digest(), self.books().roster);
+        let (run, roster) = (self.genesis().digest(), self.metadata().roster);
         let tls = Tls::new(&self.identity, Arc::default());
         let common = Arc::new((tls, roster, request, Semaphore::new(MAX_REQUESTS)));
         let mut requests = JoinSet::new();
@@ -67,7 +67,7 @@ pub fn answered(replies: &Replies) -> impl Iterator<Item = (StationId, &Reply)> 
     replies.iter().filter_map(|(station, reply)| Some((*station, reply.as_ref().ok()?)))
 }
 
-/// Orders stations by how far they have got. A later epoch beats any round of an earlier one.
+/// Commands stations by how far they have got. A later epoch beats any round of an earlier one.
 pub fn progress(reply: &Reply) -> (u32, Round) {
     (reply.epoch, reply.status.round)
 }

@@ -1,6 +1,8 @@
 //! Making the [`Overview`] from what the node knows.
 
-use relaywood_proto::{Account, Books, Bulletin, Micros, Percentiles, Repair, Sighting, StationId};
+use relaywood_proto::{
+    Account, Metadata, Micros, Percentiles, Repair, RunSummary, StationId, StationStatus,
+};
 
 use super::{Overview, Repairs, Row, Spread, Summary, Verdicts};
 use crate::Result;
@@ -15,17 +17,21 @@ impl Sources {
         let mut node = self.shared.node.lock();
         let (now, complete) = (self.shared.now(), node.watch());
         let (status, head, chain) = (node.status(), node.path_head(), node.chain().clone());
-        let sightings: Vec<_> =
-            chain.roster().iter().map(|(id, _)| (id, node.sighting(id))).collect();
-        let recent = node.bulletins().map(|(at, bulletin)| summary(now - at, bulletin)).collect();
+        let station_statuses: Vec<_> =
+            chain.roster().iter().map(|(id, _)| (id, node.station_status(id))).collect();
+        let recent =
+            node.bulletins().map(|(at, run_summary)| summary(now - at, run_summary)).collect();
         let curve = node.curve().points().to_vec();
         drop(node);
 
-        let stations: Vec<_> =
-            sightings.iter().map(|(id, sighting)| row(now, chain.books(), *id, sighting)).collect();
-        let repairs =
-            sightings.into_iter().filter_map(|(id, sighting)| Some((id, sighting.repair?)));
-        let terms = chain.latest_terms();
+        let stations: Vec<_> = station_statuses
+            .iter()
+            .map(|(id, station_status)| row(now, chain.metadata(), *id, station_status))
+            .collect();
+        let repairs = station_statuses
+            .into_iter()
+            .filter_map(|(id, station_status)| Some((id, station_status.repair?)));
+        let round_params = chain.latest_round_params();
         Ok(Overview {
             run: self.genesis.name.clone(),
             station: self.me,
@@ -39,9 +45,9 @@ impl Sources {
             planned_s: self.genesis.settings.planned_s,
             closed: status.closed,
             undrained: status.undrained,
-            staleness_bound: terms.map(|terms| terms.staleness_bound),
-            refuse_after: terms.map(|terms| terms.refuse_after),
-            updates: Verdicts::in_books(chain.books()),
+            staleness_bound: round_params.map(|round_params| round_params.staleness_bound),
+            refuse_after: round_params.map(|round_params| round_params.refuse_after),
+            updates: Verdicts::in_metadata(chain.metadata()),
             curve,
             recent,
             stations,
@@ -53,9 +59,9 @@ impl Sources {
 
 impl Verdicts {
     /// The totals of every origin, removed ones included.
-    pub(crate) fn in_books(books: &Books) -> Verdicts {
-        let ids = (0..books.roster.0.len() as u32).map(StationId);
-        Verdicts::of(ids.filter_map(|id| books.ledger.account(id)))
+    pub(crate) fn in_metadata(metadata: &Metadata) -> Verdicts {
+        let ids = (0..metadata.roster.0.len() as u32).map(StationId);
+        Verdicts::of(ids.filter_map(|id| metadata.ledger.account(id)))
     }
 
     /// The totals of some origins' accounts.
@@ -72,31 +78,31 @@ impl Verdicts {
     }
 }
 
-fn summary(ago: Micros, bulletin: &Bulletin) -> Summary {
+fn summary(ago: Micros, run_summary: &RunSummary) -> Summary {
     let spread = |[p50, p99, max]: Percentiles| Spread { p50, p99, max };
     Summary {
         ago_s: seconds(ago),
-        loss: bulletin.loss,
-        steps_per_s: bulletin.steps_per_s,
-        staleness: spread(bulletin.staleness),
-        delivery_ms: spread(bulletin.delivery_ms),
+        loss: run_summary.loss,
+        steps_per_s: run_summary.steps_per_s,
+        staleness: spread(run_summary.staleness),
+        delivery_ms: spread(run_summary.delivery_ms),
     }
 }
 
-fn row(now: Micros, books: &Books, id: StationId, sighting: &Sighting) -> Row {
-    let station = &books.roster.0[id.index()];
+fn row(now: Micros, metadata: &Metadata, id: StationId, station_status: &StationStatus) -> Row {
+    let station = &metadata.roster.0[id.index()];
     Row {
         id,
         name: station.name.clone(),
         region: station.region,
         link_mbit: station.link_mbit,
-        trusted: books.roster.is_trusted(id),
-        council: books.council.contains(&id),
-        condition: sighting.condition,
-        planned_parent: sighting.planned_parent,
-        updates: Verdicts::of(books.ledger.account(id)),
-        heard_s: sighting.vitals.map(|(at, _)| seconds(now - at)),
-        vitals: sighting.vitals.map(|(_, vitals)| vitals),
+        trusted: metadata.roster.is_trusted(id),
+        council: metadata.council.contains(&id),
+        condition: station_status.condition,
+        planned_parent: station_status.planned_parent,
+        updates: Verdicts::of(metadata.ledger.account(id)),
+        heard_s: station_status.metrics.map(|(at, _)| seconds(now - at)),
+        metrics: station_status.metrics.map(|(_, metrics)| metrics),
     }
 }
 

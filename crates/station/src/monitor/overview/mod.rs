@@ -40,7 +40,7 @@ pub struct Overview {
     pub updates: Verdicts,
     /// `(seconds of training, loss)` since the run began.
     pub curve: Vec<(f32, f32)>,
-    /// The leader's last few minutes of bulletins, oldest first.
+    /// The leader's last few minutes of run summaries, oldest first.
     pub recent: Vec<Summary>,
     /// Every station on the roster.
     pub stations: Vec<Row>,
@@ -72,7 +72,7 @@ pub struct Spread {
     pub max: u32,
 }
 
-/// A [bulletin](relaywood_proto::Bulletin).
+/// A [run summary](relaywood_proto::RunSummary).
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Summary {
     /// How long ago it arrived.
@@ -109,10 +109,10 @@ pub struct Row {
     pub planned_parent: Option<StationId>,
     /// The verdicts on its updates since the run began.
     pub updates: Verdicts,
-    /// The age of its `vitals`.
+    /// The age of its `metrics`.
     pub heard_s: Option<f64>,
     /// What it last said of itself.
-    pub vitals: Option<relaywood_proto::Vitals>,
+    pub metrics: Option<relaywood_proto::StationMetrics>,
 }
 
 /// Stations that lost the same parent at about the same time.

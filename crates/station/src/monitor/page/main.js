@@ -6,7 +6,7 @@ import { drawTree } from "./tree.js";
 
 const CONDITIONS = Object.keys(SHAPES);
 const MAX_ROWS = 100;
-/** A bulletin older than this is not shown as the present. */
+/** A run_summary older than this is not shown as the present. */
 const STALE_S = 60;
 /** How many incomplete overviews in a row are passed over. */
 const PATIENCE = 10;
@@ -91,12 +91,12 @@ function showStations({ stations, leader }) {
   const rank = (station) => CONDITIONS.indexOf(station.condition);
   const rows = stations.filter((station) => matches(station, text)).sort((a, b) => rank(b) - rank(a));
   const role = (s) => (s.id === leader ? "leader" : s.council ? "council" : s.trusted ? "" : "partly trusted");
-  const vital = (heading, of) => [heading, (s) => s.vitals && of(s.vitals), "number"];
+  const vital = (heading, of) => [heading, (s) => s.metrics && of(s.metrics), "number"];
   const columns = [
     ["id", (s) => s.id, "number"],
     ["name", (s) => s.name],
     ["condition", (s) => labelled(s.condition, words(s.condition))],
-    ["heard", (s) => (s.vitals ? ago(s.heard_s) : "never")],
+    ["heard", (s) => (s.metrics ? ago(s.heard_s) : "never")],
     ["role", role],
     ["region", (s) => s.region, "number"],
     vital("parent", (v) => v.parent),

@@ -85,7 +85,7 @@ function drawSector({ region, start, end }, count) {
 function drawEdges(nodes, centre, width) {
   const paths = { edge: "", detour: "" };
   for (const node of nodes.values()) {
-    const parent = node.condition !== "silent" && nodes.get(node.vitals?.parent);
+    const parent = node.condition !== "silent" && nodes.get(node.metrics?.parent);
     if (!parent) continue;
     const kind = parent.id === (node.planned_parent ?? centre) ? "edge" : "detour";
     const bend = polar(node.angle, (node.radius + parent.radius) / 2);

@@ -1,0 +1,409 @@
+//! The leader's part: closing each round on time, and choosing the run's settings as it goes.
+//!
+//! Several proposals are in flight at once, so the sealer keeps its own chain and fragments as they
+//! will be once those commit. If they never do, it is thrown away with the leadership.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use relaywood_optim::{Conditions, Survey, tune};
+
+use crate::council::participation::Participation;
+use crate::council::table::Summary;
+use crate::pacing::schedule::MAX_PERIOD;
+use crate::relay::sums::{Open, Sum};
+use crate::state::bound::bounded;
+use crate::state::layout::NOMINAL_BITS;
+use crate::state::replay::{Proposal, audit};
+use crate::state::replica::{Fragment, Replica};
+use crate::wire::ids::{micros, seconds};
+use crate::{
+    Amendment, Chain, Corruption, Digest, Entry, FragmentId, Keys, MS, Micros, PackedManifest,
+    Report, Round, RoundParams, SECOND, Schedule, Seal, Settings, Signature, StationId, Vector,
+    Verdict,
+};
+
+/// The most rounds that are open at once.
+pub(crate) const MAX_WINDOW: u64 = 128;
+/// The most rounds that one seal opens. They cannot be closed again, and a restart waits them all out,
+/// so one wild report of a delay must not open many.
+const OPENING: u64 = 6;
+/// The length of a round until the stations have been heard from.
+pub(crate) const FIRST_PERIOD: Micros = 100 * MS;
+const MIN_PERIOD: Micros = 20 * MS;
+/// The share of the busiest link that sealed sums may take. The rest is for catching up.
+const LINK_SHARE: f32 = 2.0 / 3.0;
+/// A large model's rounds are long and even, so they need less room for bursts.
+const LARGE_LINK_SHARE: f32 = 0.75;
+/// A link that needs more than this share of a round is failing to keep up.
+const FULL_LINK: f32 = 0.9;
+/// Rounds shorter than this share of the commit latency would add traffic, and hardly shorten the commit latency.
+const ROUNDS_PER_COMMIT_LATENCY: Micros = 24;
+
+/// The most that one station's failing link may lengthen everyone's rounds.
+const MAX_STRETCH: Micros = 10;
+
+/// The most overdue rounds that are made up for after a stall. Beyond that, the schedule shifts.
+const MAX_ARREARS: Micros = 8;
+/// How long a new leader waits for the heads of the arms to send again what they hold.
+const GATHERING: Micros = 15 * MS;
+
+/// What the sealer reads from the rest of the node.
+pub(crate) struct Desk<'a> {
+    pub me: StationId,
+    pub settings: &'a Settings,
+    pub keys: &'a dyn Keys,
+    pub replica: &'a Replica,
+    pub report: &'a Report,
+    pub summary: &'a Summary,
+    pub bottleneck_mbit: f32,
+    pub term: u64,
+    pub stable: Round,
+}
+
+pub(crate) struct Sealer {
+    tip: Chain,
+    /// The state that each proposal in flight leads to, and its sum.
+    ahead: BTreeMap<Round, (Fragment, Arc<Vector>)>,
+    schedule: Schedule,
+    /// No round is proposed before this, even if it is due.
+    not_before: Micros,
+    target_period: Micros,
+    /// A running mean of the bytes that a round puts on an edge.
+    round_bytes: f32,
+    /// The moment at which the training clock read zero.
+    clock_zero: Micros,
+    /// When a round last had a vector in it.
+    fed_at: Micros,
+    /// When the run was last training, or a round last named a trusted station's update.
+    busy_at: Micros,
+    /// The last round that had a higher cap, or may have had under another leader.
+    cap_fell_at: Round,
+    participation: Participation,
+}
+
+impl Sealer {
+    /// Takes over from whoever made `chain`'s newest seal, which was applied here at `applied_at`.
+    /// Everyone has kept to the `old` schedule meanwhile, so the rounds that it has closed come at once.
+    pub fn new(now: Micros, chain: &Chain, applied_at: Micros, old: Option<Schedule>) -> Sealer {
+        let head = chain.head();
+        let period = head.map_or(FIRST_PERIOD, |seal| Micros::from(seal.period_us));
+        let round = chain.round() + 1;
+        let at =
+            old.map_or(now, |old| old.close(round)).clamp(now - MAX_ARREARS * period, now + period);
+        Sealer {
+            tip: chain.clone(),
+            ahead: BTreeMap::new(),
+            schedule: Schedule { round, at, period, quickening: None },
+            not_before: now + GATHERING,
+            target_period: period,
+            round_bytes: chain.layout().len(FragmentId(0)) as f32 * NOMINAL_BITS / 8.0,
+            clock_zero: applied_at - head.map_or(0, |seal| seal.elapsed_ms as Micros * MS),
+            fed_at: now,
+            busy_at: now,
+            cap_fell_at: chain.horizon(),
+            participation: Participation::default(),
+        }
+    }
+
+    /// The chain as it will be when everything proposed has committed.
+    pub fn tip(&self) -> &Chain {
+        &self.tip
+    }
+
+    /// Its `round` is the next to be proposed, and `at` is when.
+    pub fn schedule(&self) -> Schedule {
+        self.schedule
+    }
+
+    /// When to try the next round.
+    pub fn due_at(&self) -> Micros {
+        self.schedule.at.max(self.not_before)
+    }
+
+    /// Schedules the next round as if the last had been sealed just now.
+    pub fn forgive_arrears(&mut self, now: Micros) {
+        self.schedule.at = now + self.schedule.period;
+    }
+
+    /// Puts off the next round.
+    pub fn postpone(&mut self, until: Micros) {
+        self.not_before = until;
+        self.schedule.at = self.schedule.at.max(until - MAX_ARREARS * self.schedule.period);
+    }
+
+    /// Whether the training time that was planned has passed.
+    pub fn is_overtime(&self, now: Micros, settings: &Settings) -> bool {
+        self.tip.is_overtime(seconds(now - self.clock_zero), settings)
+    }
+
+    /// For how long training has been over, and no trusted station has had an update sealed. The others
+    /// do not count, as one could go on offering for ever.
+    pub fn idle_for(&self, now: Micros) -> Micros {
+        now - self.busy_at
+    }
+
+    /// Forgets fragments that the replica has caught up with.
+    pub fn note_committed(&mut self, round: Round) {
+        self.ahead.retain(|_, (fragment, _)| fragment.round > round);
+    }
+
+    /// The state after one of our own seals, and its sum, so that neither is worked out twice.
+    pub fn outcome(&self, seal: &Seal) -> Option<(Fragment, Arc<Vector>)> {
+        let ahead = self.ahead.get(&seal.round);
+        ahead.filter(|(after, _)| after.digest == seal.state).cloned()
+    }
+
+    pub fn flip_bit(&mut self, bit: usize) -> Option<()> {
+        self.tip.flip_bit(bit)
+    }
+
+    /// Seals what is held for the next round, and gives the seal and the encoded [`Proposal`]. It waits
+    /// for no branch. There is none if this station lacks the round's fragment.
+    pub fn propose(
+        &mut self,
+        now: Micros,
+        desk: &Desk,
+        held: Option<&Open>,
+        mut amendments: Vec<Amendment>,
+    ) -> Result<Option<(Arc<Seal>, Bytes)>, Corruption> {
+        let round = self.tip.round() + 1;
+        let held = held.filter(|_| !self.tip.metadata().admin.closed);
+        let id = self.tip.layout().fragment_of(round);
+        let ahead = self.ahead.get(&self.tip.metadata().marks[id.index()].round);
+        let before = ahead.map(|(fragment, _)| fragment).or(desk.replica.current(&self.tip, id));
+        let Some(before) = before.cloned() else { return Ok(None) };
+        if self.tip.latest_round_params().is_none() {
+            self.clock_zero = now;
+        }
+
+        // Exactly-once rests on this line, and on no origin's honesty or memory.
+        let ledger = &self.tip.metadata().ledger;
+        let unsealed = |sum: &&Sum| !sum.manifest.iter().any(|entry| ledger.contains(entry.id));
+        let merged = held.and_then(|open| open.merge(open.branch().filter(unsealed)));
+        let Sum { manifest, vector, checksum, .. } = merged.unwrap_or_else(|| {
+            let vector = Arc::new(Vector::zeros(self.tip.layout().len(id)));
+            Sum { manifest: [].into(), vector, checksum: 0, packed: None }
+        });
+        let fed = manifest.iter().any(|entry| !matches!(entry.verdict, Verdict::Refused { .. }));
+        let is_trusted = |entry: &Entry| self.tip.roster().is_trusted(entry.id.origin);
+        if !self.is_overtime(now, desk.settings) || manifest.iter().any(is_trusted) {
+            self.busy_at = now;
+        }
+        if fed {
+            self.fed_at = now;
+        }
+
+        let conditions = self.conditions(now, desk, id);
+        let new_round_params = self.new_round_params(desk.settings, &conditions, id);
+        amendments.extend(new_round_params.map(Amendment::RoundParams));
+        if new_round_params
+            .zip(self.tip.latest_round_params())
+            .is_some_and(|(new, old)| new.cap < old.cap)
+        {
+            self.cap_fell_at = self.tip.horizon();
+        }
+        let has_round_params = new_round_params.or(self.tip.latest_round_params()).is_some();
+        let window = match desk.settings.lockstep {
+            _ if !has_round_params => 0,
+            Some(_) if !self.is_overtime(now, desk.settings) => u64::from(conditions.fragments),
+            _ => self.window(desk.report),
+        };
+        let mut seal = Seal {
+            round,
+            previous: self.tip.head_digest(),
+            manifest: PackedManifest::pack(&manifest, |origin| ledger.latest(origin)),
+            stations: conditions.stations,
+            round_params: self.tip.round_params(round),
+            step: None,
+            sum: vector.digest(),
+            checksum,
+            state: Digest::default(),
+            metadata: Digest::default(),
+            horizon: (round + window).clamp(self.tip.horizon(), self.tip.horizon() + OPENING),
+            stable: desk.stable.max(self.tip.stable()),
+            term: desk.term,
+            elapsed_ms: ((now - self.clock_zero) / MS) as u64,
+            period_us: self.schedule.period as u32,
+            amendments,
+            signer: desk.me,
+            signature: Signature::default(),
+        };
+        if fed
+            || seal.round_params.is_some()
+                && self.is_coasting(now, desk.settings, conditions.survey)
+        {
+            let previous = self.tip.metadata().marks[id.index()].step;
+            let expected = conditions.survey.updates_per_sweep(conditions.sweep_s);
+            let updates = self.participation.count(&manifest, self.tip.roster(), expected);
+            let gathered = tune::Gathered { sum: &vector.0, unit: seal.unit(), updates };
+            let step = tune::step(&conditions, &previous, &before.params, gathered);
+            seal.step = Some(bounded(
+                step,
+                &before.params,
+                (&vector, seal.unit()),
+                desk.settings.norm_bound,
+            ));
+        }
+
+        let after = desk.replica.stepped(&before, &seal, &vector);
+        seal.state = after.digest;
+        seal.metadata = Digest::of(&self.tip.metadata_after(&seal, &manifest));
+        seal.signature = desk.keys.sign(&seal.digest());
+        let proposal = Proposal { seal: Arc::new(seal), sum: vector.pack() };
+        let bytes = proposal.encode();
+        self.tip = audit(&bytes, (&self.tip, &before), desk.replica, desk.keys)?;
+        self.ahead.insert(round, (after, vector));
+        self.reschedule(now, desk, &proposal);
+        Ok(Some((proposal.seal, bytes)))
+    }
+
+    /// Momentum runs on through empty rounds, but not once the stations have stopped.
+    pub fn is_coasting(&self, now: Micros, settings: &Settings, survey: &Survey) -> bool {
+        let usual_gap = micros(survey.step_s(0.5).min(3600.0)) + self.sweep();
+        !self.is_overtime(now, settings) && now - self.fed_at < 2 * SECOND + 2 * usual_gap
+    }
+
+    /// The time that a sweep takes at present.
+    pub fn sweep(&self) -> Micros {
+        self.schedule.period * Micros::from(self.tip.layout().fragments)
+    }
+
+    fn conditions<'a>(&self, now: Micros, desk: &Desk<'a>, id: FragmentId) -> Conditions<'a> {
+        let timed = Conditions {
+            survey: &desk.summary.survey,
+            stations: self.tip.roster().size(),
+            fragments: self.tip.layout().fragments,
+            fragment_len: self.tip.layout().len(id) as u32,
+            sweep_s: seconds(self.sweep()),
+            elapsed_s: seconds(now - self.clock_zero),
+            planned_s: self.tip.planned_s(desk.settings),
+            sync_rate: desk.settings.sync_rate,
+            adam_rate: desk.settings.adam_rate,
+            quant_step: desk.settings.quant_step,
+            lockstep: None,
+        };
+        // A synchronous run's first sweep is not a step.
+        let taken = (self.tip.round().0 / u64::from(timed.fragments)).saturating_sub(1);
+        desk.settings.lockstep.map_or(timed, |plan| plan.conditions(timed, taken))
+    }
+
+    /// Enough open rounds for the most distant station to reach one.
+    fn window(&self, report: &Report) -> u64 {
+        let reach = self.schedule.at + report.longest_wait * 5 / 4;
+        // Restarts and tied leaves wait out the window, so one of long rounds is kept to a usual commit latency.
+        let most =
+            (30 * SECOND / self.schedule.period).max(ROUNDS_PER_COMMIT_LATENCY * 3 / 2) as u64;
+        (self.schedule.first_open(reach).since(self.schedule.round) + 3).min(most).min(MAX_WINDOW)
+    }
+
+    /// Round parameters to announce, if they have changed enough and the last change has come into force.
+    fn new_round_params(
+        &self,
+        settings: &Settings,
+        now: &Conditions,
+        id: FragmentId,
+    ) -> Option<RoundParams> {
+        if self.tip.metadata().round_params.len() > 1 {
+            return None;
+        }
+        let current = self.tip.latest_round_params();
+        let scale = tune::scale(now, current.map(|round_params| round_params.scale))?;
+        let (bound, refuse_after) = tune::staleness_limits(now);
+        let staleness_bound = settings
+            .staleness_bound
+            .unwrap_or(bound.min(settings.refuse_after.unwrap_or(u32::MAX)));
+        let refuse_after = settings.refuse_after.unwrap_or(refuse_after.max(staleness_bound));
+
+        // An update is cut to half the cap. The slowest station's must fit, unless it alone would
+        // carry the model past the norm bound.
+        let slowest_weight = 2.0 + 2.0 * now.survey.step_s(0.98) / now.sweep_s;
+        let reach = self.tip.metadata().marks[id.index()].step.reach();
+        let within_bound = settings.norm_bound * now.stations as f32 / reach.max(f32::MIN_POSITIVE);
+        let wanted = (2.0 * scale.clip * slowest_weight).min(within_bound);
+        let cap_age = self.tip.layout().age(self.cap_fell_at, self.tip.round());
+        let cap = match current.map(|round_params| round_params.cap) {
+            _ if settings.norm_bound.is_infinite() => f32::INFINITY,
+            Some(cap) if (0.6..1.2).contains(&(wanted / cap)) => cap,
+            // An update that is logged already must fit for as long as it has its full weight.
+            Some(cap) if wanted < cap && cap_age <= staleness_bound => cap,
+            Some(cap) => wanted.max(0.75 * cap),
+            None => wanted,
+        };
+        // Rounding to the quantisation step must not by itself carry an offer over the cap.
+        let cap = cap.max(4.0 * scale.quant_step * (now.fragment_len as f32).sqrt());
+        Some(RoundParams { scale, cap, staleness_bound, refuse_after })
+            .filter(|round_params| Some(*round_params) != current)
+    }
+
+    /// Sets the time of the next round.
+    fn reschedule(&mut self, now: Micros, desk: &Desk, proposal: &Proposal) {
+        if !proposal.sum.0.is_empty() {
+            let bytes = proposal.sum.0.len() + proposal.seal.manifest.0.len() + 400;
+            self.round_bytes += (bytes as f32 - self.round_bytes) / 16.0;
+        }
+        let wanted = self.wanted_period(desk);
+        if (wanted - self.target_period).abs() > self.target_period / 12 {
+            self.target_period = wanted;
+        }
+        let Schedule { round, at, mut period, mut quickening } = self.schedule;
+        if self.target_period > self.schedule.shortest() {
+            // Restarts and tied leaves wait out the open rounds, so many of those must not become long.
+            let needed = desk.report.longest_wait * 5 / 2 + 8 * self.target_period;
+            let most = needed / self.tip.horizon().since(round).max(1) as Micros;
+            // A round cannot be shortened once it has begun, so one wild report must not set its length.
+            let most =
+                if proposal.seal.round_params.is_some() { most.min(4 * period) } else { most };
+            (period, quickening) = (period.max(self.target_period.min(most)), None);
+        }
+        if self.target_period < period {
+            // The window's spare rounds are far more notice than is needed when rounds are long.
+            let notice = desk.report.longest_wait * 5 / 4 + SECOND;
+            let rounds = self.window(desk.report).min(1 + (notice / period) as u64);
+            let offered_up_to = self.tip.horizon().min(round + rounds);
+            // One that was announced while delays were long is brought forward when they fall.
+            quickening.take_if(|(after, _)| *after > offered_up_to);
+            quickening.get_or_insert((offered_up_to, self.target_period));
+        }
+        if let Some((_, shorter)) = quickening.take_if(|(after, _)| *after <= round) {
+            period = shorter;
+        }
+        // After a hiccup the old schedule, which everyone else has kept, is caught up with.
+        let at = (at + period).max(now - MAX_ARREARS * period);
+        self.schedule = Schedule { round: round + 1, at, period, quickening };
+    }
+
+    fn wanted_period(&mut self, desk: &Desk) -> Micros {
+        let (survey, settings) = (&desk.summary.survey, desk.settings);
+        let fragments = settings.layout.fragments as f32;
+        let for_learning = micros(tune::sweep_s(survey) / fragments);
+        let share = if settings.layout.is_large() { LARGE_LINK_SHARE } else { LINK_SHARE };
+        let for_links = (self.round_bytes * 8.0 / desk.bottleneck_mbit / share) as Micros;
+        // With a large model, a long commit latency is a station that is catching up. Nobody waits for that.
+        let commit_latency_s =
+            if settings.layout.is_large() { 0.0 } else { survey.commit_latency_s(0.9) };
+        let for_window = micros(commit_latency_s) / ROUNDS_PER_COMMIT_LATENCY;
+        // A limit that the user set in sweeps must not catch stations for being slow.
+        let lag_s = survey.step_s(0.98) + survey.commit_latency_s(0.9);
+        let limit = settings.staleness_bound.or(settings.refuse_after);
+        // A smaller one would need rounds as long as the lag, and one stall would then slow the run for long.
+        let for_bound = limit.filter(|bound| *bound > 2).map_or(0, |bound| {
+            let spare = (bound / 2).min(3);
+            micros(1.25 * lag_s / (bound - spare) as f32 / fragments)
+        });
+        // A round cannot be cut short, so one wild report of delays must not make a very long one.
+        let for_delays =
+            for_learning.max(for_window).max(for_bound).min(self.schedule.period * 3 / 2);
+        let chosen = for_delays.max(for_links).max(MIN_PERIOD);
+        // If pings queue all over the tree, the relays are short of time, and have more with fewer rounds.
+        let for_relays = 4 * desk.summary.queueing.min(SECOND);
+        // The roster's speeds hold until some link turns out unable to keep up with them.
+        let need = desk.report.link_need.min(MAX_PERIOD) as f32;
+        let for_slow_link = if need > FULL_LINK * chosen as f32 { need / share } else { 0.0 };
+        let chosen = for_relays
+            .max(for_slow_link as Micros)
+            .clamp(chosen, chosen.saturating_mul(MAX_STRETCH));
+        settings.round_ms.map_or(chosen, |ms| Micros::from(ms) * MS).clamp(MS, MAX_PERIOD)
+    }
+}

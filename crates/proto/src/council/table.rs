@@ -1,0 +1,176 @@
+//! The station table: each station's latest row, by identity.
+//!
+//! A station sends its row to its parent about once a second, and at once when it changes much. A relay
+//! passes on the rows that are new to it. So the leader holds one row for each station, however many
+//! paths bring it, and all that it decides about the stations is a function of those rows.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use relaywood_optim::{Sample, Survey};
+use serde::{Deserialize, Serialize};
+
+use crate::wire::ids::micros;
+use crate::{Incarnation, Metadata, Micros, Roster, Round, SECOND, StationId};
+
+/// About the size of a row on the wire.
+const ROW_BITS: f32 = 320.0;
+/// The share of any member's link that everyone's rows may take, since it may lead.
+const LINK_SHARE: f32 = 0.01;
+
+/// What a station says of itself.
+///
+/// A row can be held up for any time on its way, and its station may have restarted since. So nothing
+/// that must be right rests on a row being recent. It states facts as of its `epoch` and `round`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Row {
+    /// The station.
+    pub station: StationId,
+    /// The start that made this row.
+    pub incarnation: Incarnation,
+    /// How many rows that start had made before.
+    pub sequence: u32,
+    /// The epoch of its metadata.
+    pub epoch: u32,
+    /// Its newest seal.
+    pub round: Round,
+    /// The term in which that seal was made.
+    pub term: u64,
+    /// The newest round as of which its disk held the metadata and the whole model.
+    pub durable: Round,
+    /// Whether training was over as of `round`, and each update that it had accepted had its verdict.
+    pub drained: bool,
+    /// Its step time, commit latency, norm and loss.
+    pub sample: Sample,
+    /// How long its pings to its parent spend in queues, in microseconds.
+    pub queueing: u32,
+}
+
+impl Row {
+    /// Whether the leader should hear of this row without waiting for the next refresh.
+    fn is_news(&self, last: &Row) -> bool {
+        let times = |row: &Row| [row.sample.step_s, row.sample.commit_latency_s, row.sample.norm];
+        let jumped = |(new, old): (f32, f32)| new > 2.0 * old || old > 2.0 * new;
+        (self.epoch, self.drained) != (last.epoch, last.drained)
+            || times(self).into_iter().zip(times(last)).any(jumped)
+    }
+}
+
+/// What the leader reads from the table for one seal.
+pub(crate) struct Summary {
+    /// How many stations have been heard from lately.
+    pub reach: u32,
+    /// Their samples.
+    pub survey: Survey,
+    /// The mean of [`Row::queueing`] over the trusted ones.
+    pub queueing: Micros,
+}
+
+/// The rows of this station and of those that are, or have been, in its branch.
+pub(crate) struct Table {
+    /// Each row, and when it arrived.
+    rows: BTreeMap<StationId, (Row, Micros)>,
+    /// The stations whose latest rows the parent has not been sent.
+    unsent: BTreeSet<StationId>,
+    /// The time between one station's rows.
+    refresh: Micros,
+    /// How long a healthy station may be too busy to ping.
+    busy_time: Micros,
+}
+
+impl Table {
+    pub fn new(metadata: &Metadata, busy_time: Micros) -> Table {
+        let mut table =
+            Table { rows: BTreeMap::new(), unsent: BTreeSet::new(), refresh: 0, busy_time };
+        table.replan(metadata);
+        table
+    }
+
+    /// Fits the time between rows to the roster's size and the council's links.
+    pub fn replan(&mut self, Metadata { roster, council, .. }: &Metadata) {
+        let mbit = council.iter().map(|id| roster.link_mbit(*id)).fold(f32::INFINITY, f32::min);
+        let refresh_s = roster.0.len() as f32 * ROW_BITS / (LINK_SHARE * mbit * 1e6);
+        self.refresh = micros(refresh_s.clamp(1.0, 60.0));
+    }
+
+    /// How long a station counts as present after its row has arrived. Pings that queue are sent up to
+    /// two seconds apart.
+    pub fn lifetime(&self) -> Micros {
+        2 * self.refresh + 2 * SECOND + self.busy_time
+    }
+
+    /// Keeps a row, unless it or a later one of the same start has come by another path.
+    pub fn keep(&mut self, now: Micros, row: Row) {
+        let is_known = |(held, _): &(Row, Micros)| {
+            held.incarnation == row.incarnation && held.sequence >= row.sequence
+        };
+        if !self.rows.get(&row.station).is_some_and(is_known) {
+            self.rows.insert(row.station, (row, now));
+            self.unsent.insert(row.station);
+        }
+    }
+
+    /// Numbers and keeps this station's own row, if one is due.
+    pub fn keep_own(&mut self, now: Micros, row: Row) {
+        let sequence = match self.rows.get(&row.station) {
+            Some((last, at)) if now - at < self.refresh && !row.is_news(last) => return,
+            Some((last, _)) => last.sequence + 1,
+            None => 0,
+        };
+        self.keep(now, Row { sequence, ..row });
+    }
+
+    /// A new parent is sent the row of every station that is present.
+    pub fn resend(&mut self, now: Micros) {
+        self.unsent = self.present(now).map(|row| row.station).collect();
+    }
+
+    /// The rows for the next ping to the parent.
+    pub fn take_unsent(&mut self) -> Vec<Row> {
+        std::mem::take(&mut self.unsent).iter().map(|id| self.rows[id].0).collect()
+    }
+
+    /// A station's latest row, however old.
+    pub fn get(&self, station: StationId) -> Option<&Row> {
+        self.rows.get(&station).map(|(row, _)| row)
+    }
+
+    /// The rows that have arrived lately. Some may be of stations that have left the roster since.
+    pub fn present(&self, now: Micros) -> impl Iterator<Item = &Row> {
+        self.rows.values().filter(move |(_, at)| now - at < self.lifetime()).map(|(row, _)| row)
+    }
+
+    /// Sums up the stations that are present. If no trusted one trains, the others' samples are taken
+    /// at face value, but only by a leader that `has_waited` for a trusted one.
+    pub fn summary(&self, now: Micros, roster: &Roster, has_waited: bool) -> Summary {
+        let (mut trusted, mut others, mut queueing) = (Vec::new(), Vec::new(), 0);
+        for row in self.present(now).filter(|row| roster.get(row.station).is_some()) {
+            if roster.is_trusted(row.station) {
+                trusted.push(row.sample);
+                queueing += Micros::from(row.queueing);
+            } else {
+                others.push(row.sample);
+            }
+        }
+        let survey = match has_waited && !trusted.iter().any(|sample| sample.norm > 0.0) {
+            true => Survey::from_iter(others.iter().copied()),
+            false => Survey::new(&trusted, &others),
+        };
+        Summary {
+            reach: (trusted.len() + others.len()) as u32,
+            survey,
+            queueing: queueing / trusted.len().max(1) as Micros,
+        }
+    }
+
+    /// The stations that are not known to have drained.
+    ///
+    /// A station that has drained accepts nothing more, even after a restart, so its row stays true
+    /// however old it is. Only a new epoch, or a command to train for longer, can undo that.
+    pub fn undrained(&self, metadata: &Metadata) -> Vec<StationId> {
+        let admin = &metadata.admin;
+        let has_drained =
+            |row: &Row| row.drained && row.epoch == admin.epoch() && row.round >= admin.extended_at;
+        let stations = metadata.roster.iter().map(|(id, _)| id);
+        stations.filter(|id| !self.get(*id).is_some_and(has_drained)).collect()
+    }
+}

@@ -1,0 +1,348 @@
+//! This station's own updates, from their cut until their verdict.
+//!
+//! An update is accepted once it is in the log. It is offered to one round at a time, and again only
+//! when that round has been sealed without it. Once the ledger names it, it is kept until that seal is
+//! stable, and is offered again if the seal is abandoned.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::io::effects::Effects;
+use crate::node::flips::flipped;
+use crate::relay::sums::Sum;
+use crate::{
+    Chain, Corruption, Digest, Entry, Event, File, Flush, FragmentId, Halt, Incarnation, Layout,
+    Round, StationId, Ticket, Update, UpdateId, Vector, Verdict, Weighting, encode,
+};
+
+/// With this many sweeps of updates waiting, the station stops accepting. A station that is cut off
+/// logs ever more rarely, and ten days of a large model's work take about 45.
+const MAX_SWEEPS: usize = 64;
+/// The same, for their bytes: as much as two more copies of the weights.
+const MAX_BYTES_PER_VALUE: usize = 8;
+/// A small model's sweeps are short and light, so its log may hold this many updates and bytes anyway.
+const SMALL_LOG: (usize, usize) = (4096, 256 << 20);
+const MAX_UNSYNCED: usize = 8;
+const MAX_FRESH: usize = 2;
+/// A backlog drains this many updates a round, and this many refusals, which carry no vector.
+const MAX_WEIGHTED: usize = 16;
+pub(crate) const MAX_OFFERED: usize = 64;
+/// The log is rewritten once it holds this much that is settled, and more of that than of the rest.
+const SLACK_BYTES: usize = 2 << 20;
+/// A long fragment's log gets this much for each value, or it would be rewritten every few rounds.
+const SLACK_PER_VALUE: usize = 16;
+/// A settled update counts for at least this much, as every restart has to go through them all.
+const LEAST_SETTLED_BYTES: usize = SLACK_BYTES / 128;
+
+#[derive(Serialize, Deserialize)]
+enum Record {
+    /// Alone in the log, this says that the station has never run, and so has forgotten no offers.
+    Unused,
+    Started,
+    Update(Update),
+    /// The last update that was let go before the log was rewritten.
+    Released(UpdateId),
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum State {
+    Unsynced(Ticket),
+    Ready,
+    Offered(Round, Verdict),
+}
+
+pub(crate) struct Outbox {
+    next_id: UpdateId,
+    waiting: VecDeque<(Update, State)>,
+    /// The newest updates' values, until they are first offered. That saves decoding them.
+    /// They are kept by the update's digest, so an update that has become corrupt is decoded, and found out.
+    fresh: VecDeque<(Digest, Vector)>,
+    /// A fragment whose oldest update costs more than the budget had, and that update's norm. The
+    /// fragments share one budget, so the others must leave that much, or it might never be saved.
+    saving_for: Option<(FragmentId, f64)>,
+    /// Updates that have had their verdicts, each with a round by which they had, oldest first.
+    kept: VecDeque<(Update, Round)>,
+    /// The last update that has been let go.
+    released: Option<UpdateId>,
+    /// The size of the updates that wait or are kept.
+    waiting_bytes: usize,
+    settled_bytes: usize,
+}
+
+/// What a seal did with this station's offers.
+#[derive(Default)]
+pub(crate) struct Outcome {
+    pub sealed: bool,
+    pub missed: bool,
+}
+
+/// The log of a station that has never run.
+pub(crate) fn unused_log() -> Vec<Bytes> {
+    vec![encode(&Record::Unused).into()]
+}
+
+fn size(update: &Update) -> usize {
+    64 + update.values.0.len()
+}
+
+/// An update's values, which may be `known` already, unless a bit has flipped in them.
+fn verified(update: &Update, known: Option<Vector>, len: usize) -> Result<Vector, Corruption> {
+    let values = known.or_else(|| update.values.unpack(len).ok());
+    values.filter(|values| values.checksum() == update.checksum).ok_or(Corruption::Update)
+}
+
+impl Outbox {
+    /// Reads the log. Also returns whether this is the station's very first start.
+    pub fn open(
+        origin: StationId,
+        incarnation: Incarnation,
+        records: &[Bytes],
+        effects: &mut Effects,
+    ) -> (Outbox, bool) {
+        let next_id = UpdateId { origin, incarnation, sequence: 0 };
+        let mut outbox = Outbox {
+            next_id,
+            waiting: VecDeque::new(),
+            fresh: VecDeque::new(),
+            saving_for: None,
+            kept: VecDeque::new(),
+            released: None,
+            waiting_bytes: 0,
+            settled_bytes: 0,
+        };
+        for record in records {
+            match postcard::from_bytes(record) {
+                Ok(Record::Update(update)) => {
+                    effects.event(Event::Recovered(update.clone()));
+                    outbox.waiting_bytes += size(&update);
+                    outbox.waiting.push_back((update, State::Ready));
+                }
+                Ok(Record::Released(id)) => outbox.released = Some(id),
+                Ok(_) => {}
+                Err(_) => effects.halt(Halt::Undecodable(File::Outbox)),
+            }
+        }
+        let first_start = records == unused_log();
+        if first_start {
+            effects.append(File::Outbox, vec![encode(&Record::Started).into()]);
+        }
+        (outbox, first_start)
+    }
+
+    pub fn incarnation(&self) -> Incarnation {
+        self.next_id.incarnation
+    }
+
+    pub fn len(&self) -> usize {
+        self.waiting.len()
+    }
+
+    pub fn released(&self) -> Option<UpdateId> {
+        self.released
+    }
+
+    pub fn has_room(&self, layout: &Layout) -> bool {
+        let unsynced = |(_, state): &&(Update, State)| matches!(state, State::Unsynced(_));
+        self.waiting.len() < SMALL_LOG.0.max(MAX_SWEEPS * layout.fragments as usize)
+            && self.waiting_bytes < SMALL_LOG.1.max(MAX_BYTES_PER_VALUE * layout.parameters)
+            && self.waiting.iter().rev().take_while(unsynced).count() < MAX_UNSYNCED
+            && self.next_id.sequence < u32::MAX
+    }
+
+    /// Whether an update to this fragment has been flushed, and not accepted yet.
+    pub fn is_logging(&self, fragment: FragmentId) -> bool {
+        let unsynced = self.waiting.iter().filter(|(_, state)| matches!(state, State::Unsynced(_)));
+        unsynced.map(|(update, _)| update.fragment).any(|logging| logging == fragment)
+    }
+
+    pub fn flip_bit(&mut self, bit: usize) -> Option<()> {
+        let is_logged = |(_, state): &&mut (Update, State)| !matches!(state, State::Unsynced(_));
+        let (update, _) = self.waiting.iter_mut().rfind(is_logged)?;
+        flipped(&update.values.0, bit).map(|values| update.values.0 = values)
+    }
+
+    /// Logs a new update.
+    pub fn log(
+        &mut self,
+        flush: &Flush,
+        base: Round,
+        values: Vector,
+        effects: &mut Effects,
+    ) -> Ticket {
+        let update = Update {
+            id: self.next_id,
+            fragment: flush.fragment,
+            base,
+            quant_step: flush.scale.quant_step,
+            checksum: values.checksum(),
+            values: values.pack(),
+            weighting: Weighting {
+                weight: flush.weight,
+                backlog: flush.backlog,
+                capped: (flush.cap..f32::INFINITY)
+                    .contains(&(0.999 * flush.scale.clip * flush.weight)),
+            },
+        };
+        self.fresh.truncate(MAX_FRESH - 1);
+        self.fresh.push_front((Digest::of(&update), values));
+        self.next_id.sequence += 1;
+        let ticket =
+            effects.append(File::Outbox, vec![encode(&Record::Update(update.clone())).into()]);
+        self.waiting_bytes += size(&update);
+        self.waiting.push_back((update, State::Unsynced(ticket)));
+        ticket
+    }
+
+    pub fn handle_synced(&mut self, ticket: Ticket, effects: &mut Effects) {
+        // A step in lock-step logs every fragment at once, so any number may be unsynced.
+        let mut newest = self.waiting.iter_mut().rev();
+        if let Some((update, state)) = newest.find(|(_, state)| *state == State::Unsynced(ticket)) {
+            *state = State::Ready;
+            effects.event(Event::Accepted(update.clone()));
+        }
+    }
+
+    /// Offers the oldest updates that are ready and that fit under the cap and the budget together.
+    pub fn offer(
+        &mut self,
+        round: Round,
+        chain: &Chain,
+        budget_steps: f64,
+        effects: &mut Effects,
+    ) -> Option<Sum> {
+        let (round_params, layout) = (chain.round_params(round)?, chain.layout());
+        let fragment = layout.fragment_of(round);
+        let quant_step = f64::from(round_params.scale.quant_step);
+        self.saving_for.take_if(|(saver, _)| *saver == fragment);
+        let budget_steps =
+            budget_steps - self.saving_for.map_or(0.0, |(_, norm)| norm / quant_step);
+        let is_ready = |(update, state): &&mut (Update, State)| {
+            // After an abandoned seal, the work may have seen rounds that are yet to be made again.
+            *state == State::Ready && update.fragment == fragment && update.base < round
+        };
+        let mut ready = self.waiting.iter_mut().filter(is_ready).peekable();
+        ready.peek()?;
+
+        let cap = round_params.cap_steps(chain.roster().size());
+        let (len, mut total, mut as_logged) = (layout.len(fragment), None, None);
+        let (mut manifest, mut tried) = (Vec::new(), 0);
+        // Fragments take turns in the sequence, so each update that goes early leaves a gap in the ledger.
+        let most = if layout.fragments > 1 { MAX_WEIGHTED } else { MAX_OFFERED };
+        for (update, state) in ready.take(most) {
+            if !chain.has_room_for(update.id, &manifest) {
+                continue;
+            }
+            let verdict = round_params.verdict(update.age(layout, round));
+            if !matches!(verdict, Verdict::Refused { .. }) {
+                tried += 1;
+                if tried > MAX_WEIGHTED {
+                    continue;
+                }
+                let digest = Digest::of(update);
+                let at = self.fresh.iter().position(|(known, _)| *known == digest);
+                let fresh = at.and_then(|at| self.fresh.remove(at)).map(|(_, values)| values);
+                let values = effects.require(verified(update, fresh, len))?;
+                let mut with = round_params.contribution(update, values, verdict);
+                total.iter().for_each(|total| with.add(total));
+                let norm = with.norm();
+                if norm > cap {
+                    continue;
+                }
+                // Later updates wait too, or small ones would keep spending what this one needs.
+                if norm > budget_steps {
+                    if total.is_none() {
+                        self.saving_for.get_or_insert((fragment, norm * quant_step));
+                    }
+                    break;
+                }
+                let is_as_logged = total.is_none() && round_params.factor(update, verdict) == 1.0;
+                (total, as_logged) =
+                    (Some(with), is_as_logged.then(|| (update.values.clone(), update.checksum)));
+            }
+            *state = State::Offered(round, verdict);
+            manifest.push(Entry { id: update.id, verdict });
+        }
+        manifest.first()?;
+        manifest.sort();
+        let vector = Arc::new(total.unwrap_or_else(|| Vector::zeros(len)));
+        let (packed, checksum) = as_logged.unzip();
+        let checksum = checksum.unwrap_or_else(|| vector.checksum());
+        let sum = Sum { manifest: manifest.into(), vector, checksum, packed };
+        effects.event(Event::Offered {
+            round,
+            manifest: sum.manifest.clone(),
+            checksum: sum.checksum,
+        });
+        Some(sum)
+    }
+
+    /// Settles with a chain that came here by a jump. It may not have the seals that were followed so
+    /// far, and if it is known not to, no offer that has been made counts any more.
+    pub fn settle_after_jump(&mut self, chain: &Chain, abandoned: bool, effects: &mut Effects) {
+        for (_, state) in self.waiting.iter_mut().filter(|_| abandoned) {
+            if let State::Offered(..) = state {
+                *state = State::Ready;
+            }
+        }
+        for (update, _) in std::mem::take(&mut self.kept).into_iter().rev() {
+            match chain.metadata().ledger.contains(update.id) {
+                true => self.kept.push_front((update, chain.round())),
+                false => self.waiting.push_front((update, State::Ready)),
+            }
+        }
+        self.settle(chain, &[], effects);
+    }
+
+    /// Sets aside what the ledger names, and readies what has missed its round. `manifest` is that of
+    /// the chain's newest seal.
+    pub fn settle(&mut self, chain: &Chain, manifest: &[Entry], effects: &mut Effects) -> Outcome {
+        let mut outcome = Outcome::default();
+        self.waiting.retain_mut(|(update, state)| {
+            let id = update.id;
+            let offer = match *state {
+                State::Offered(round, verdict) if round <= chain.round() => Some((round, verdict)),
+                _ => None,
+            };
+            if !chain.metadata().ledger.contains(id) {
+                if offer.is_some() {
+                    outcome.missed = true;
+                    *state = State::Ready;
+                }
+                return true;
+            }
+            let listed = manifest.binary_search_by_key(&id, |entry| entry.id).ok();
+            let listed = listed.map(|place| (chain.round(), manifest[place].verdict));
+            effects.event(Event::Settled { id, outcome: listed.or(offer) });
+            outcome.sealed = true;
+            self.kept.push_back((update.clone(), chain.round()));
+            false
+        });
+        self.release(chain, effects);
+        outcome
+    }
+
+    /// Lets go of the updates whose seals are stable.
+    fn release(&mut self, chain: &Chain, effects: &mut Effects) {
+        let stable = self.kept.iter().take_while(|(_, round)| *round <= chain.stable()).count();
+        for (update, _) in self.kept.drain(..stable) {
+            self.released = Some(update.id);
+            self.waiting_bytes -= size(&update);
+            self.settled_bytes += size(&update).max(LEAST_SETTLED_BYTES);
+        }
+        let slack_bytes = SLACK_BYTES.max(SLACK_PER_VALUE * chain.layout().len(FragmentId(0)));
+        if self.settled_bytes > slack_bytes.max(self.waiting_bytes) {
+            self.settled_bytes = 0;
+            let kept = self.kept.iter().map(|(update, _)| update);
+            let held = kept.chain(self.waiting.iter().map(|(update, _)| update));
+            for update in held.clone() {
+                effects.require(verified(update, None, chain.layout().len(update.fragment)));
+            }
+            let records =
+                held.cloned().map(Record::Update).chain(self.released.map(Record::Released));
+            effects.replace(File::Outbox, records.map(|record| encode(&record).into()).collect());
+        }
+    }
+}

@@ -1,0 +1,138 @@
+//! How much work an update stands for, and how often a station that hears no seals makes one.
+//!
+//! Every station counts equally, so an update's weight is the time for which its trainer worked. Nothing
+//! here makes it lighter for its age. That is for the staleness rule alone, whose verdicts are on record.
+
+use crate::{FragmentId, Layout, Micros, Round, SECOND};
+
+/// A station that hears no seals lets each update stand for up to this share of its backlog. The log
+/// then grows only with the logarithm of an outage's length.
+const SHARE_OF_BACKLOG: f32 = 0.25;
+/// It still logs every second, while fewer than this many sweeps of updates wait...
+const PROMPT_SWEEPS: usize = 256;
+/// ...and fewer than this many updates.
+const PROMPT_UPDATES: usize = 2048;
+
+/// How long one sweep and one step of the trainer take.
+#[derive(Clone, Copy)]
+pub(crate) struct Pace {
+    pub sweep: Micros,
+    pub step: Micros,
+}
+
+/// A fragment's latest update.
+#[derive(Clone, Copy)]
+struct Latest {
+    /// When it was cut, on the clock that stops while the trainer does.
+    worked: Micros,
+    /// The newest sealed round at the time.
+    heard: Round,
+    /// The weight of all the fragment's updates since that round was heard of.
+    backlog: f32,
+}
+
+pub(crate) struct Weigher {
+    latest: Vec<Option<Latest>>,
+    /// The time for which the trainer has stood still.
+    idle: Micros,
+    /// When it last finished a step.
+    stepped_at: Option<Micros>,
+}
+
+impl Weigher {
+    pub fn new(layout: &Layout) -> Weigher {
+        Weigher { latest: vec![None; layout.fragments as usize], idle: 0, stepped_at: None }
+    }
+
+    pub fn note_step(&mut self, now: Micros, pace: Pace) {
+        (self.idle, self.stepped_at) = (now - self.worked(now, pace), Some(now));
+    }
+
+    /// The trainer's own clock. It stops once a step is long overdue, because a pause is not work.
+    fn worked(&self, now: Micros, pace: Pace) -> Micros {
+        let overdue = self.stepped_at.map_or(0, |at| now - at - 2 * (pace.step + pace.sweep));
+        now - self.idle - overdue.max(0)
+    }
+
+    /// The sweeps of work in an update that is flushed at `at`. The first after a start stands for one
+    /// sweep or one step, however long the station had to wait before it could log anything.
+    pub fn weight(&self, fragment: FragmentId, at: Micros, pace: Pace) -> f32 {
+        // A step that ends a pause counts, although the clock stood still for it.
+        let least = pace.step.clamp(1, pace.sweep / 2);
+        let since = |latest: Latest| (self.worked(at, pace) - latest.worked).max(least);
+        let covered = self.latest[fragment.index()].map_or(pace.step.max(pace.sweep), since);
+        covered as f32 / pace.sweep as f32
+    }
+
+    /// The sweeps of work that have been logged for a fragment since the newest seal, `heard`, came.
+    pub fn backlog(&self, fragment: FragmentId, heard: Round) -> f32 {
+        let latest = self.latest[fragment.index()].filter(|latest| latest.heard == heard);
+        latest.map_or(0.0, |latest| latest.backlog)
+    }
+
+    pub fn note_update(&mut self, flush: (FragmentId, f32), at: Micros, heard: Round, pace: Pace) {
+        let (fragment, weight) = flush;
+        let (worked, backlog) = (self.worked(at, pace), self.backlog(fragment, heard) + weight);
+        self.latest[fragment.index()] = Some(Latest { worked, heard, backlog });
+    }
+
+    /// Whether work of this weight can wait for a later update, which may weigh up to `room`.
+    pub fn may_wait(
+        &self,
+        weight: f32,
+        backlog: f32,
+        room: f32,
+        waiting: usize,
+        pace: Pace,
+    ) -> bool {
+        let is_prompt = waiting < (PROMPT_SWEEPS * self.latest.len()).min(PROMPT_UPDATES);
+        let in_time = if is_prompt { SECOND as f32 / pace.sweep as f32 } else { f32::INFINITY };
+        let next_time = weight + 1.0 + (pace.step / pace.sweep) as f32;
+        next_time <= (SHARE_OF_BACKLOG * backlog).min(room).min(in_time)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PACE: Pace = Pace { sweep: SECOND, step: SECOND / 2 };
+    const FIRST: FragmentId = FragmentId(0);
+
+    fn after_one_update() -> Weigher {
+        let mut weigher = Weigher::new(&Layout::new(&[[4, 1]], 1));
+        weigher.note_step(0, PACE);
+        weigher.note_update((FIRST, 1.0), 0, Round(7), PACE);
+        weigher
+    }
+
+    #[test]
+    fn work_that_could_not_be_logged_for_a_while_keeps_its_weight() {
+        let mut weigher = after_one_update();
+        (1..=200).for_each(|step| weigher.note_step(step * PACE.step, PACE));
+        assert_eq!(weigher.weight(FIRST, 100 * SECOND, PACE), 100.0);
+    }
+
+    #[test]
+    fn a_pause_in_training_has_next_to_no_weight() {
+        let mut weigher = after_one_update();
+        assert_eq!(weigher.weight(FIRST, 99 * SECOND, PACE), 3.0);
+        weigher.note_step(99 * SECOND, PACE);
+        assert_eq!(weigher.weight(FIRST, 100 * SECOND, PACE), 4.0);
+    }
+
+    #[test]
+    fn the_step_that_ends_a_pause_is_not_lost() {
+        let mut weigher = after_one_update();
+        weigher.note_update((FIRST, 3.0), 50 * SECOND, Round(7), PACE);
+        weigher.note_step(99 * SECOND, PACE);
+        assert_eq!(weigher.weight(FIRST, 99 * SECOND, PACE), 0.5);
+    }
+
+    #[test]
+    fn a_backlog_ends_with_the_next_seal() {
+        let mut weigher = after_one_update();
+        weigher.note_update((FIRST, 2.0), 2 * SECOND, Round(7), PACE);
+        assert_eq!([7, 8].map(|heard| weigher.backlog(FIRST, Round(heard))), [3.0, 0.0]);
+    }
+}

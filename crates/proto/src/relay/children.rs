@@ -1,0 +1,341 @@
+//! The stations that have dialled this one, and what is sent to those that are its children.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use crate::io::effects::Effects;
+use crate::pacing::schedule::Recent;
+use crate::relay::sums::Open;
+use crate::state::layout::NOMINAL_BITS;
+use crate::state::replica::{Replica, Sealed};
+use crate::telemetry::Subscription;
+use crate::tree::links::PING_INTERVAL;
+use crate::{
+    Chain, EdgeId, FragmentId, Layout, Link, MS, Message, Micros, Packed, Remainder, Report, Round,
+    SECOND, Schedule, StationId, Vector,
+};
+
+/// A connection on which nothing has arrived for this long is closed.
+const IDLE: Micros = 8 * SECOND;
+/// A child that has not pinged for this long, or for three of its gaps, no longer counts in reports.
+const ABSENT: Micros = SECOND;
+/// What a child's deadline leaves, beyond the delays measured, for adding its parcel to the rest.
+pub(crate) const MARGIN: Micros = 3 * MS;
+/// The most that it leaves for uneven delays, unless rounds are long.
+const MOST_SPARE: Micros = 300 * MS;
+/// The most that it leaves for a parcel being slower than a ping, within two to eight rounds. The horizon
+/// is not moved much further than that for a partly trusted station.
+const MOST_EXTRA: Micros = 2 * SECOND;
+/// A link with this many bulk messages waiting gets no more until some have left.
+pub(crate) const MAX_BACKLOG: u32 = 8;
+
+/// After sums have queued for a link, it gets only sealed ones for this long.
+const SPARED: Micros = 5 * SECOND;
+
+/// The far end of a connection that came in.
+#[derive(Default)]
+pub(crate) struct Guest {
+    pub heard_at: Micros,
+    /// When its last ping came, and how long after the one before, with the peaks wearing off slowly.
+    pinged: Option<(Micros, Micros)>,
+    /// Our clock at a ping's arrival, less the guest's at its sending.
+    ping_delays: Recent,
+    /// How much longer than a ping a parcel takes.
+    parcel_extras: Recent,
+    pub child: Option<Child>,
+}
+
+pub(crate) struct Child {
+    pub edge: EdgeId,
+    pub report: Report,
+    /// In a synchronous run, the last round that its branch is done with.
+    pub delivered: Round,
+    pub subscription: Subscription,
+    /// The next seal to send.
+    next: Round,
+    /// A parcel that we did not hold is in the child's tally and not in ours, so up to its round
+    /// neither tally is used.
+    pub untallied_through: Round,
+    /// The child's fragments that are behind, and the rounds that they have reached.
+    behind: BTreeMap<FragmentId, Option<Round>>,
+    /// Whether it has had to catch up on this edge. If so, it is fed here even if Raft feeds it too.
+    needy: bool,
+    /// Whether Raft alone took the last seal to it.
+    pub by_raft: bool,
+    /// When sums last had to wait for its link.
+    queued_at: Option<Micros>,
+    /// Whether a seal has ever found it up to date. Until then, sums that wait are no sign of trouble.
+    in_step: bool,
+}
+
+pub(crate) struct Children {
+    pub guests: BTreeMap<StationId, Guest>,
+    /// How long a healthy child may be too busy to ping.
+    busy_time: Micros,
+}
+
+impl Guest {
+    pub fn note_ping(&mut self, now: Micros, sent_at: Micros) {
+        self.ping_delays.push(now, now - sent_at);
+        let gap = self.pinged.map_or(0, |(at, gap)| (now - at).min(IDLE / 3).max(gap * 7 / 8));
+        self.pinged = Some((now, gap));
+    }
+
+    pub fn note_parcel(&mut self, now: Micros, sent_at: Micros) {
+        if let Some(median) = self.ping_delays.quantile(0.5) {
+            // After a clock jump the pings are as late as the parcels, and the median is slow to say so.
+            let jumped = self.ping_delays.latest().filter(|delay| *delay > median + SECOND / 2);
+            let usual = jumped.unwrap_or(median);
+            self.parcel_extras.push(now, now - sent_at - usual);
+        }
+    }
+
+    /// The schedule by which the guest's parcels would be in time for `ours`.
+    pub fn schedule(&self, ours: Schedule, layout: &Layout, link_mbit: f32) -> Option<Schedule> {
+        let mut extra = self.parcel_extras.allowance().unwrap_or(0);
+        if layout.fragments > 1 {
+            // A parcel that misses its round waits a whole sweep, and some fragments' parcels are
+            // always longer than the rest. So the allowance is for the longest, with room to spare.
+            let guess = (layout.len(FragmentId(0)) as f32 * NOMINAL_BITS / link_mbit) as Micros;
+            let longest =
+                self.parcel_extras.allowance_for(0.97).filter(|_| self.parcel_extras.is_full());
+            extra = extra.max(longest.unwrap_or(guess.min(SECOND))) + ours.period / 8;
+        }
+        // A guest that is told to aim beyond the horizon sends no parcel that could correct the figure.
+        let most_extra = MOST_EXTRA.clamp(2 * ours.period, 8 * ours.period);
+        let parcel = self.ping_delays.quantile(0.5)? + extra.min(most_extra);
+        // A missed round costs one commit latency. Leaving early enough for any stall would cost more, every time.
+        let rounds = if layout.fragments > 1 { 9 } else { 3 };
+        let most = self.ping_delays.quantile(0.25).max(self.ping_delays.lately())?
+            + MOST_SPARE.max(rounds * ours.period);
+        let delay = self.ping_delays.allowance()?.max(parcel).min(most);
+        Some(Schedule { at: ours.at - delay - MARGIN - layout.busy_time(), ..ours })
+    }
+}
+
+impl Child {
+    pub fn new(edge: EdgeId, round: Round) -> Child {
+        Child {
+            edge,
+            report: Report::default(),
+            delivered: Round(0),
+            subscription: Subscription::default(),
+            next: round + 1,
+            untallied_through: Round(0),
+            behind: BTreeMap::new(),
+            needy: false,
+            by_raft: false,
+            queued_at: None,
+            in_step: false,
+        }
+    }
+
+    pub fn want(&mut self, fragment: FragmentId, have: Option<Round>) {
+        self.behind.insert(fragment, have);
+        self.needy = true;
+    }
+
+    /// Whether a parcel for `round` would be of use to the child.
+    pub fn takes_parcels(&self, round: Round, chain: &Chain) -> bool {
+        self.next == chain.round() + 1
+            && round > self.untallied_through
+            && self.behind.is_empty()
+            && self.queued_at.is_none()
+    }
+
+    /// The next thing that the child lacks. Fragments wait until it has the seals and the link is idle.
+    fn catch_up(
+        &mut self,
+        now: Micros,
+        chain: &Chain,
+        replica: &Replica,
+        effects: &mut Effects,
+        idle: bool,
+    ) -> Option<Message> {
+        let (edge, layout) = (self.edge, chain.layout());
+        if self.next <= chain.round() {
+            let Some(sealed) = replica.recall(self.next) else {
+                let (seal, metadata) = (chain.head()?.clone(), Box::new(chain.metadata().clone()));
+                effects.require(chain.verify())?;
+                (self.next, self.needy) = (seal.round + 1, true);
+                return Some(Message::Metadata { edge, seal, metadata });
+            };
+            return Some(self.next_seal(now, chain, sealed, || Remainder::Whole(sealed.packed())));
+        }
+        if !idle || self.next != chain.round() + 1 {
+            return None;
+        }
+        let (fragment, have) = self.behind.pop_first()?;
+        let next = have.map(|have| layout.next_round(fragment, have));
+        let Some(sealed) = next.and_then(|round| replica.recall(round)) else {
+            let tensors = effects.require(replica.current(chain, fragment)?.tensors())?;
+            return Some(Message::Snapshot { edge, fragment, tensors });
+        };
+        if sealed.seal.round < chain.metadata().marks[fragment.index()].round {
+            self.behind.insert(fragment, Some(sealed.seal.round));
+        }
+        let remainder = Remainder::Whole(sealed.packed());
+        Some(Message::Sealed { edge, sent_at: now, seal: sealed.seal.clone(), remainder })
+    }
+
+    fn next_seal(
+        &mut self,
+        now: Micros,
+        chain: &Chain,
+        sealed: &Sealed,
+        remainder: impl FnOnce() -> Remainder,
+    ) -> Message {
+        let of_no_use = self.behind.contains_key(&chain.layout().fragment_of(self.next));
+        self.next = self.next + 1;
+        let remainder = if of_no_use { Remainder::Withheld } else { remainder() };
+        Message::Sealed { edge: self.edge, sent_at: now, seal: sealed.seal.clone(), remainder }
+    }
+}
+
+impl Children {
+    pub fn new(busy_time: Micros) -> Children {
+        Children { guests: BTreeMap::new(), busy_time }
+    }
+
+    /// The child at the far end of this edge, if the edge is still the current one.
+    pub fn on_edge(&mut self, id: StationId, edge: EdgeId) -> Option<&mut Child> {
+        self.get_mut(id).filter(|child| child.edge == edge)
+    }
+
+    pub fn get_mut(&mut self, id: StationId) -> Option<&mut Child> {
+        self.guests.get_mut(&id)?.child.as_mut()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (StationId, &Child)> {
+        self.guests.iter().filter_map(|(id, guest)| Some((*id, guest.child.as_ref()?)))
+    }
+
+    fn iter_mut(&mut self) -> impl Iterator<Item = (StationId, &mut Child)> {
+        self.guests.iter_mut().filter_map(|(id, guest)| Some((*id, guest.child.as_mut()?)))
+    }
+
+    /// The children that have been heard from lately.
+    pub fn present(&self, now: Micros) -> impl Iterator<Item = (StationId, &Child)> {
+        self.iter().filter(move |(id, _)| {
+            let Guest { heard_at, pinged, .. } = self.guests[id];
+            now - heard_at < ABSENT.max(3 * pinged.map_or(0, |(_, gap)| gap)) + self.busy_time
+        })
+    }
+
+    /// Looks at the children's links. Returns how many have sums waiting, by our count or their own,
+    /// though the child is talking to us, and how many children there are.
+    pub fn note_backlogs(
+        &mut self,
+        now: Micros,
+        period: Micros,
+        effects: &Effects,
+    ) -> (usize, usize) {
+        let (mut waiting, mut children) = (0, 0);
+        for (id, guest) in &mut self.guests {
+            let Some(child) = guest.child.as_mut().filter(|child| child.in_step) else { continue };
+            // A member of the council gets its sums over the connection that we dialled.
+            let by_raft = effects.backlogs.get(&Link::Out(*id)).map_or(0, |backlog| backlog / 2);
+            let queued = effects.backlog(Link::In(*id)).saturating_add(by_raft) >= 3;
+            child.queued_at =
+                queued.then_some(now).or(child.queued_at.filter(|at| now - at < SPARED));
+            waiting += usize::from(
+                (queued || child.report.link_need > period)
+                    && now - guest.heard_at < 3 * PING_INTERVAL,
+            );
+            children += 1;
+        }
+        (waiting, children)
+    }
+
+    /// Ends an edge. If sums still wait for it, they would only clog our link, so the connection goes.
+    pub fn release(&mut self, id: StationId, effects: &mut Effects) {
+        let was_child = self.guests.get_mut(&id).and_then(|guest| guest.child.take()).is_some();
+        if was_child && effects.backlog(Link::In(id)) > 0 {
+            self.guests.remove(&id);
+            effects.hang_up(Link::In(id));
+        }
+    }
+
+    /// Ends every edge. The children learn of it from their next heartbeat.
+    pub fn release_all(&mut self, effects: &mut Effects) {
+        for id in self.iter().map(|(id, _)| id).collect::<Vec<_>>() {
+            self.release(id, effects);
+        }
+    }
+
+    /// Sends a seal that has just been applied to the children that are ready for it. Raft has already
+    /// taken it to those for which `by_raft` holds.
+    pub fn pass_on(
+        &mut self,
+        now: Micros,
+        chain: &Chain,
+        (sealed, sum): (&Sealed, &Arc<Vector>),
+        open: Option<&Open>,
+        by_raft: impl Fn(StationId) -> bool,
+        effects: &mut Effects,
+    ) {
+        let round = sealed.seal.round;
+        for (id, child) in self.iter_mut().filter(|(_, child)| child.next == round) {
+            child.in_step |= effects.backlog(Link::In(id)) <= 1;
+            child.by_raft = !child.needy && by_raft(id);
+            if child.by_raft {
+                child.next = round + 1;
+            } else if effects.backlog(Link::In(id)) < MAX_BACKLOG {
+                let tallied = open.filter(|_| round > child.untallied_through);
+                let remainder = || match tallied.and_then(|open| open.remainder(id, sum)) {
+                    Some((inward, rest)) => Remainder::Beyond { inward, rest: rest.pack() },
+                    None => Remainder::Whole(sealed.packed()),
+                };
+                effects.send(Link::In(id), child.next_seal(now, chain, sealed, remainder));
+            }
+        }
+    }
+
+    /// Helps children catch up as fast as their links allow, and closes idle connections.
+    pub fn advance(
+        &mut self,
+        now: Micros,
+        chain: &Chain,
+        replica: &Replica,
+        effects: &mut Effects,
+    ) {
+        self.guests.retain(|id, guest| {
+            let idle = now - guest.heard_at > IDLE;
+            if idle {
+                effects.hang_up(Link::In(*id));
+            }
+            !idle
+        });
+        let lacking = |child: &Child| child.next <= chain.round() || !child.behind.is_empty();
+        for (id, child) in self.iter_mut().filter(|(_, child)| lacking(child)) {
+            let link = Link::In(id);
+            while effects.backlog(link) < MAX_BACKLOG {
+                let idle = effects.backlog(link) == 0;
+                let Some(message) = child.catch_up(now, chain, replica, effects, idle) else {
+                    break;
+                };
+                effects.send(link, message);
+            }
+        }
+    }
+}
+
+/// Codes a vector once for all the children that get the very same one.
+#[derive(Default)]
+pub(crate) struct SharedCoding(Option<(Arc<Vector>, Packed)>);
+
+impl SharedCoding {
+    pub fn pack(&mut self, vector: &Arc<Vector>) -> Packed {
+        match &self.0 {
+            Some((known, packed)) if Arc::ptr_eq(known, vector) => packed.clone(),
+            _ => {
+                let packed = vector.pack();
+                // A vector made for one child is held by its tally and by the caller, and no more.
+                if Arc::strong_count(vector) > 2 {
+                    self.0 = Some((vector.clone(), packed.clone()));
+                }
+                packed
+            }
+        }
+    }
+}

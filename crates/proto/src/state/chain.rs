@@ -1,0 +1,344 @@
+//! Everything that follows from the seals, apart from the model itself.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use relaywood_optim::Step;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    AdminState, Amendment, Certificate, Certificates, Change, Corruption, Digest, Entry, Genesis,
+    Keys, Layout, Ledger, Plan, Rejection, Roster, Round, RoundParams, Seal, SealedMetadata,
+    Settings, Sponsors, StationId, UpdateId,
+};
+
+/// The spans in a partly trusted station's account: so many at first, and then one every ten minutes.
+const LEAF_SPANS: u64 = 256;
+const MS_PER_LEAF_SPAN: u64 = 600_000;
+
+/// Where a fragment stands.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Mark {
+    /// Its last round.
+    pub round: Round,
+    /// The digest of its state after that round.
+    pub state: Digest,
+    /// The last step that it took.
+    pub step: Step,
+    /// Whether its last round left it as it was.
+    pub at_rest: bool,
+}
+
+/// The run's state as of some seal, without the weights.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Metadata {
+    /// The stations.
+    pub roster: Arc<Roster>,
+    /// The stations that may sign the next seal.
+    pub council: Vec<StationId>,
+    /// The stations that have ever been among those, each with the proof of it.
+    pub certificates: Certificates,
+    /// Stations that the plan keeps as leaves for now.
+    pub demoted: BTreeSet<StationId>,
+    /// Stations whose parcels are dropped for now.
+    pub quarantined: BTreeSet<StationId>,
+    /// The sponsor of each partly trusted station.
+    pub sponsors: Sponsors,
+    /// The round parameters of the rounds to come, each with the first round that it covers.
+    pub round_params: Vec<(Round, RoundParams)>,
+    /// Where each fragment stands.
+    pub marks: Vec<Mark>,
+    /// The updates that have been sealed.
+    pub ledger: Ledger,
+    /// What the operator has commanded.
+    pub admin: AdminState,
+}
+
+/// The newest seal that a station has followed, and the metadata as of it.
+#[derive(Clone, Debug)]
+pub struct Chain {
+    layout: Layout,
+    head: Option<Arc<Seal>>,
+    head_digest: Digest,
+    metadata: Metadata,
+}
+
+impl Chain {
+    /// The chain before any seal.
+    pub fn found(genesis: &Genesis) -> Chain {
+        let demoted = BTreeSet::new();
+        let plan = Plan::new(&genesis.settings, &genesis.roster, &genesis.council, &demoted);
+        let leaves = genesis.roster.iter().filter(|(id, _)| !genesis.roster.is_trusted(*id));
+        let parent = |leaf| plan.parent(leaf).or(genesis.council.first().copied());
+        let sponsored = leaves.filter_map(|(leaf, _)| Some((leaf, parent(leaf)?)));
+        let mark = |state: &Digest| Mark {
+            round: Round(0),
+            state: *state,
+            step: Step::default(),
+            at_rest: true,
+        };
+        let metadata = Metadata {
+            sponsors: Sponsors::planned(sponsored),
+            roster: Arc::new(genesis.roster.clone()),
+            council: genesis.council.clone(),
+            certificates: genesis.council.iter().map(|id| (*id, Certificate::default())).collect(),
+            demoted,
+            quarantined: BTreeSet::new(),
+            round_params: Vec::new(),
+            marks: genesis.initial.iter().map(mark).collect(),
+            ledger: Ledger::default(),
+            admin: AdminState {
+                run: genesis.digest(),
+                operator: genesis.settings.operator,
+                ..AdminState::default()
+            },
+        };
+        Chain {
+            layout: genesis.settings.layout.clone(),
+            head: None,
+            head_digest: genesis.digest(),
+            metadata,
+        }
+    }
+
+    /// The chain as of `seal`, if the seal vouches for `metadata`.
+    pub(crate) fn resume(
+        layout: Layout,
+        seal: Arc<Seal>,
+        metadata: Metadata,
+    ) -> Result<Chain, Rejection> {
+        if Digest::of(&metadata) != seal.metadata
+            || metadata.marks.len() != layout.fragments as usize
+        {
+            return Err(Rejection::Mismatch("the seal's digest of the metadata"));
+        }
+        Ok(Chain { layout, head_digest: seal.digest(), head: Some(seal), metadata })
+    }
+
+    /// The newest seal.
+    pub fn head(&self) -> Option<&Arc<Seal>> {
+        self.head.as_ref()
+    }
+
+    /// The digest that the next seal must name.
+    pub fn head_digest(&self) -> Digest {
+        self.head_digest
+    }
+
+    /// The metadata.
+    pub fn metadata(&self) -> &Metadata {
+        &self.metadata
+    }
+
+    /// The newest seal with the metadata, once there has been a seal.
+    pub fn sealed_metadata(&self) -> Option<SealedMetadata> {
+        Some(SealedMetadata { seal: self.head.clone()?, metadata: self.metadata.clone() })
+    }
+
+    /// How long training is to take: as planned, unless the operator has said otherwise.
+    pub fn planned_s(&self, settings: &Settings) -> f32 {
+        self.metadata.admin.finish_at_s.unwrap_or(settings.planned_s)
+    }
+
+    /// Whether training is over when the run's clock, which starts with the first round parameters, reads this.
+    pub(crate) fn is_overtime(&self, elapsed_s: f32, settings: &Settings) -> bool {
+        let started =
+            self.latest_round_params().is_some() || self.metadata.admin.finish_at_s.is_some();
+        started && elapsed_s >= self.planned_s(settings)
+    }
+
+    /// The roster.
+    pub fn roster(&self) -> &Roster {
+        &self.metadata.roster
+    }
+
+    /// The model's fragments.
+    pub fn layout(&self) -> &Layout {
+        &self.layout
+    }
+
+    /// The newest sealed round.
+    pub fn round(&self) -> Round {
+        self.head.as_ref().map_or(Round(0), |seal| seal.round)
+    }
+
+    /// The newest round that is known to be stable.
+    pub fn stable(&self) -> Round {
+        self.head.as_ref().map_or(Round(0), |seal| seal.stable)
+    }
+
+    /// The term in which the newest seal was made.
+    pub fn term(&self) -> u64 {
+        self.head.as_ref().map_or(0, |seal| seal.term)
+    }
+
+    /// Training time as of the newest seal.
+    pub fn elapsed_ms(&self) -> u64 {
+        self.head.as_ref().map_or(0, |seal| seal.elapsed_ms)
+    }
+
+    /// The same in seconds.
+    pub fn elapsed_s(&self) -> f32 {
+        self.head.as_ref().map_or(0.0, |seal| seal.elapsed_s())
+    }
+
+    /// The last round that is open to offers.
+    pub fn horizon(&self) -> Round {
+        self.head.as_ref().map_or(Round(0), |seal| seal.horizon)
+    }
+
+    /// The round parameters of `round`, if it is open. Beyond the horizon they may yet change.
+    pub fn round_params(&self, round: Round) -> Option<RoundParams> {
+        let open = self.round() < round && round <= self.horizon();
+        let covering = self.metadata.round_params.iter().rfind(|(first, _)| *first <= round);
+        covering.filter(|_| open).map(|(_, round_params)| *round_params)
+    }
+
+    /// The round parameters that were announced last.
+    pub fn latest_round_params(&self) -> Option<RoundParams> {
+        self.metadata.round_params.last().map(|(_, round_params)| *round_params)
+    }
+
+    /// Whether `parent` may take `child`'s parcels now.
+    pub fn may_take(&self, parent: StationId, child: StationId) -> bool {
+        self.roster().is_trusted(child) || self.metadata.sponsors.allow(parent, child, self.round())
+    }
+
+    /// Whether the station is in quarantine.
+    pub fn is_quarantined(&self, station: StationId) -> bool {
+        self.metadata.quarantined.contains(&station)
+    }
+
+    /// Whether the ledger has room for `id`, in an offer that has the `earlier` entries too.
+    ///
+    /// Each gap and each incarnation takes a span for ever, so a partly trusted station gets only so
+    /// many. Beyond that it can still offer its oldest updates, which close gaps.
+    pub(crate) fn has_room_for(&self, id: UpdateId, earlier: &[Entry]) -> bool {
+        let Some(account) = self.metadata.ledger.account(id.origin) else { return true };
+        let follows = |sequence| {
+            let before = UpdateId { sequence, ..id };
+            self.metadata.ledger.contains(before) || earlier.iter().any(|entry| entry.id == before)
+        };
+        (account.spans.len() as u64) < LEAF_SPANS + self.elapsed_ms() / MS_PER_LEAF_SPAN
+            || self.roster().is_trusted(id.origin)
+            || id.sequence.checked_sub(1).is_some_and(follows)
+    }
+
+    /// Checks that `seal` is by the station that it names, and gives its digest. An old seal's signer may
+    /// have lost its seat and its trust since; the marks vouch for where such seals lead.
+    pub(crate) fn check_signature(
+        &self,
+        seal: &Seal,
+        keys: &dyn Keys,
+    ) -> Result<Digest, Rejection> {
+        let digest = seal.digest();
+        match self.roster().0.get(seal.signer.index()) {
+            Some(signer) if keys.verify(&signer.key, &digest, &seal.signature) => Ok(digest),
+            _ => Err(Rejection::Mismatch("its signer's key")),
+        }
+    }
+
+    /// Checks that `seal` is the council's next one, and unpacks its manifest.
+    pub(crate) fn check_next(&self, seal: &Seal, keys: &dyn Keys) -> Result<Vec<Entry>, Rejection> {
+        if seal.round != self.round() + 1 || seal.previous != self.head_digest {
+            return Err(Rejection::Mismatch("the seal before it"));
+        }
+        if !self.metadata.council.contains(&seal.signer) {
+            return Err(Rejection::Forbidden("a seal from outside the council"));
+        }
+        self.check_signature(seal, keys)?;
+        for amendment in &seal.amendments {
+            if let Amendment::AdminCommand(command) = amendment {
+                command.check(&self.metadata, keys)?;
+            }
+        }
+        let manifest = seal.manifest.unpack(|origin| self.metadata.ledger.latest(origin))?;
+        let known = |entry: &Entry| entry.id.origin.index() < self.roster().0.len();
+        if !manifest.is_sorted_by(|a, b| a.id < b.id) || !manifest.iter().all(known) {
+            return Err(Rejection::Malformed("a seal's manifest"));
+        }
+        if manifest.iter().any(|entry| self.metadata.ledger.contains(entry.id)) {
+            return Err(Rejection::Forbidden("a seal that names a sealed update"));
+        }
+        Ok(manifest)
+    }
+
+    /// The chain after a seal that [`check_next`](Self::check_next) has passed.
+    pub(crate) fn followed_by(
+        &self,
+        seal: &Arc<Seal>,
+        manifest: &[Entry],
+    ) -> Result<Chain, Rejection> {
+        Chain::resume(self.layout.clone(), seal.clone(), self.metadata_after(seal, manifest))
+    }
+
+    /// The metadata with the next seal entered. The seal need not have their digest yet.
+    pub(crate) fn metadata_after(&self, seal: &Seal, manifest: &[Entry]) -> Metadata {
+        let mut next = self.clone();
+        next.enter(seal, manifest);
+        next.metadata
+    }
+
+    /// Checks that the newest seal and the metadata is still what they were.
+    pub(crate) fn verify(&self) -> Result<(), Corruption> {
+        let is_intact = |head: &Arc<Seal>| {
+            head.digest() == self.head_digest && head.metadata == Digest::of(&self.metadata)
+        };
+        if self.head.as_ref().is_none_or(is_intact) { Ok(()) } else { Err(Corruption::Metadata) }
+    }
+
+    pub(crate) fn flip_bit(&mut self, bit: usize) -> Option<()> {
+        self.metadata.ledger.flip_bit(bit)
+    }
+
+    fn enter(&mut self, seal: &Seal, manifest: &[Entry]) {
+        // Nobody has offered beyond the old horizon, so changes that affect offers start there.
+        let offered_up_to = self.horizon().max(seal.round);
+        let metadata = &mut self.metadata;
+        manifest.iter().for_each(|entry| metadata.ledger.record(seal.round, *entry));
+        let mark = &mut metadata.marks[self.layout.fragment_of(seal.round).index()];
+        let step = seal.step.unwrap_or(mark.step);
+        *mark = Mark { round: seal.round, state: seal.state, step, at_rest: seal.step.is_none() };
+        for amendment in &seal.amendments {
+            match amendment {
+                Amendment::RoundParams(round_params) => {
+                    metadata.round_params.push((offered_up_to + 1, *round_params))
+                }
+                Amendment::Council(seats) => {
+                    metadata.council.clone_from(seats);
+                    metadata.amend_roster();
+                }
+                Amendment::Vouch(station, certificate) => {
+                    _ = metadata.certificates.insert(*station, *certificate)
+                }
+                Amendment::AdminCommand(command) => {
+                    metadata.obey(command);
+                    if matches!(command.change, Change::Finish { at_s } if at_s > seal.elapsed_s())
+                    {
+                        metadata.admin.extended_at = seal.round;
+                    }
+                }
+                Amendment::Close { undrained } => {
+                    metadata.admin.closed = true;
+                    metadata.admin.undrained.clone_from(undrained);
+                }
+                Amendment::Demote(station) => drop(metadata.demoted.insert(*station)),
+                Amendment::Reinstate(station) => drop(metadata.demoted.remove(station)),
+                Amendment::Quarantine(station) => {
+                    metadata.quarantined.insert(*station);
+                    metadata
+                        .demoted
+                        .extend(metadata.roster.is_trusted(*station).then_some(station));
+                }
+                Amendment::Release(station) => drop(metadata.quarantined.remove(station)),
+                Amendment::Sponsor { leaf, sponsor } => {
+                    metadata.sponsors.name(*leaf, *sponsor, seal.round, offered_up_to);
+                }
+                Amendment::Alarm => metadata.sponsors.raise_alarm(seal.round),
+            }
+        }
+        while metadata.round_params.get(1).is_some_and(|(first, _)| *first <= seal.round + 1) {
+            metadata.round_params.remove(0);
+        }
+    }
+}

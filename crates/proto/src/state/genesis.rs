@@ -1,0 +1,176 @@
+//! What is fixed when a run is founded.
+
+use relaywood_optim::{Conditions, Params, tune};
+use serde::{Deserialize, Serialize};
+
+use crate::council::seats;
+use crate::{Digest, Layout, Micros, PublicKey, Roster, StationId};
+
+/// When a station passes on sums that are not sealed yet.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Relaying {
+    /// Inward once, when the round closes here. Outward a few times, if the seal is still far off
+    /// and the link has room.
+    #[default]
+    Paced,
+    /// In every direction as soon as the link is idle. The earliest news, and the most traffic.
+    Prompt,
+    /// One parcel per edge per round: inward when the round closes here, outward with the seal.
+    Once,
+}
+
+/// The plan of a synchronous run. It exists to be raced against.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Lockstep {
+    /// The steps that the rate's schedule spans.
+    pub steps: u32,
+    /// Multiplies the distance moved in a step.
+    pub speed: f32,
+    /// Multiplies the number of steps that momentum remembers.
+    pub memory: f32,
+}
+
+impl Lockstep {
+    /// The conditions after `taken` steps. A synchronous run tells the time in steps.
+    pub fn conditions<'a>(&self, timed: Conditions<'a>, taken: u64) -> Conditions<'a> {
+        Conditions {
+            sweep_s: 1.0,
+            elapsed_s: taken as f32,
+            planned_s: self.steps as f32,
+            lockstep: Some(tune::Lockstep { speed: self.speed, memory: self.memory }),
+            ..timed
+        }
+    }
+}
+
+/// The run's settings. Whatever is `None` the cluster chooses for itself.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Settings {
+    /// A description of the architecture, so that a station with another can be told what differs.
+    pub model: String,
+    /// The model's size and fragments.
+    pub layout: Layout,
+    /// The rate that suits synchronous SGD with momentum 0.9 on this task.
+    pub sync_rate: f32,
+    /// The rate that suits synchronous Adam, if that is what the user knows.
+    pub adam_rate: Option<f32>,
+    /// How long training is meant to take. The rate falls towards the end.
+    pub planned_s: f32,
+    /// The L2 distance that one message can move the model. Infinity lifts every limit on norms.
+    pub norm_bound: f32,
+    /// Updates older than this many sweeps are down-weighted.
+    pub staleness_bound: Option<u32>,
+    /// Updates older than this many sweeps are refused.
+    pub refuse_after: Option<u32>,
+    /// The quantisation step, against the root mean square of a station's update.
+    pub quant_step: Option<f32>,
+    /// The length of a round.
+    pub round_ms: Option<u32>,
+    /// The size of the council.
+    pub council_size: Option<u32>,
+    /// If not zero, the tree is planned at least this many hops across.
+    pub min_diameter: u32,
+    /// When unsealed sums are passed on.
+    pub relaying: Relaying,
+    /// If set, every step waits for every live station.
+    pub lockstep: Option<Lockstep>,
+    /// Whether a station whose heavy updates never let up is quarantined. A loss that has no minimum
+    /// looks like that attack.
+    pub poisoning_detector: bool,
+    /// The key that may give [commands](crate::AdminCommand).
+    pub operator: Option<PublicKey>,
+}
+
+impl Settings {
+    /// How long a healthy station may be too busy to answer. In lock-step it works through a whole
+    /// sweep at once.
+    pub(crate) fn busy_time(&self) -> Micros {
+        let rounds = if self.lockstep.is_some() { self.layout.fragments } else { 1 };
+        self.layout.busy_time() * Micros::from(rounds)
+    }
+
+    /// The defaults for a model that starts at `weights`. See [`Layout::new`] for the `shapes`.
+    pub fn new(
+        weights: &[f32],
+        shapes: &[[usize; 2]],
+        roster: &Roster,
+        sync_rate: f32,
+        planned_s: f32,
+    ) -> Settings {
+        let slowest_mbit = roster.iter().map(|(_, s)| s.link_mbit).fold(f32::INFINITY, f32::min);
+        let norm = weights.iter().map(|w| f64::from(*w).powi(2)).sum::<f64>().sqrt() as f32;
+        Settings {
+            model: String::new(),
+            layout: Layout::choose(shapes, slowest_mbit),
+            sync_rate,
+            adam_rate: None,
+            planned_s,
+            // A sealed step gets half of this: far more than an honest round needs, and far less
+            // than would erase the model.
+            norm_bound: (norm / 2.0).max(2.0),
+            staleness_bound: None,
+            refuse_after: None,
+            quant_step: None,
+            round_ms: None,
+            council_size: None,
+            min_diameter: 0,
+            relaying: Relaying::default(),
+            lockstep: None,
+            poisoning_detector: true,
+            operator: None,
+        }
+    }
+}
+
+/// The founding record. Every station starts with a copy, and its digest names the run.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Genesis {
+    /// A name for people.
+    pub name: String,
+    /// The settings.
+    pub settings: Settings,
+    /// The founding roster.
+    pub roster: Roster,
+    /// The founding council. Its members' disks must be prepared with [`founding_writes`].
+    ///
+    /// [`founding_writes`]: crate::founding_writes
+    pub council: Vec<StationId>,
+    /// The digest of each fragment's first state.
+    pub initial: Vec<Digest>,
+}
+
+impl Genesis {
+    /// Founds a run. The council is chosen among the stations for which `present` holds; if that
+    /// leaves seats empty, the running cluster fills them.
+    pub fn new(
+        name: String,
+        settings: Settings,
+        roster: Roster,
+        weights: &[f32],
+        present: impl Fn(StationId) -> bool,
+    ) -> Genesis {
+        let mut council = Vec::new();
+        while let Some(recruit) = seats::recruit(&settings, &roster, &council, &present) {
+            council.push(recruit);
+        }
+        let initial = first_params(&settings.layout, weights).map(|p| Digest::of_params(&p));
+        Genesis { name, initial: initial.collect(), settings, roster, council }
+    }
+
+    /// The run's identity.
+    pub fn digest(&self) -> Digest {
+        Digest::of(self)
+    }
+}
+
+/// Each fragment's state in a model that starts at `weights`.
+pub fn first_params(layout: &Layout, weights: &[f32]) -> impl Iterator<Item = Params> {
+    layout.fragment_ids().map(move |fragment| {
+        let mut part = Vec::with_capacity(layout.len(fragment));
+        layout.gather(fragment, weights, &mut part);
+        let shapes: Vec<_> = layout.strips(fragment).iter().map(|strip| strip.shape).collect();
+        Params::shaped(part, &shapes)
+    })
+}

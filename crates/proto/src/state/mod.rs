@@ -1,0 +1,17 @@
+//! Safety: what follows from the seals alone, and how it is checked and kept on disk.
+
+pub(crate) mod admin;
+pub(crate) mod bound;
+pub(crate) mod certificates;
+pub(crate) mod chain;
+pub(crate) mod checkpoint;
+pub(crate) mod genesis;
+pub(crate) mod halt;
+pub(crate) mod layout;
+pub(crate) mod ledger;
+pub(crate) mod replay;
+pub(crate) mod replica;
+pub(crate) mod roster;
+pub(crate) mod seal;
+pub(crate) mod seal_log;
+pub(crate) mod update;

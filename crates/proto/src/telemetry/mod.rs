@@ -1,0 +1,227 @@
+//! Telemetry: how any station can say how all of them are doing. See `docs/monitoring.md`.
+//!
+//! Now and then each station makes a *note* of some twenty bytes about itself. Notes travel inward, and
+//! the leader sums them up in a *run summary*, which goes to everyone. The notes themselves go outward
+//! only towards stations where somebody is looking. All of it leaves together with pings and heartbeats,
+//! so it wakes nobody.
+
+mod curve;
+mod event_stats;
+mod note_store;
+mod notes;
+
+use std::collections::VecDeque;
+
+pub use self::curve::Curve;
+use self::event_stats::EventStats;
+pub use self::event_stats::{Stopwatch, Timing};
+pub(crate) use self::note_store::Source;
+use self::note_store::{Cursor, Kind, NoteStore};
+pub(crate) use self::notes::{AgedNote, Note};
+pub use self::notes::{
+    Condition, Percentiles, Repair, RunSummary, StationMetrics, TelemetryMessage,
+};
+use crate::tree::links::{PING_INTERVAL, SLOW_PING_INTERVAL};
+use crate::wire::ids::{micros, seconds};
+use crate::{Event, MS, Metadata, Micros, SECOND, StationId};
+
+/// About the size of a station's metrics on the wire.
+const NOTE_BITS: f32 = 160.0;
+/// The share of the leader's link that everyone's notes may take.
+const USUAL_SHARE: f32 = 0.0015;
+/// The share of any link that they may take, on their way to somebody who is looking.
+const BURST_SHARE: f32 = 0.05;
+/// A link slower than this has no room for bursts, and gives a viewer only a trickle.
+const SCARCE_MBIT: f32 = 1.0;
+const TRICKLE_SHARE: f32 = 0.002;
+const MIN_PERIOD: Micros = SECOND;
+/// How long notes keep coming after somebody last looked.
+const WATCH_FOR: Micros = 10 * SECOND;
+const MAX_BULLETINS: usize = 180;
+
+pub(crate) fn millis(span: Micros) -> u32 {
+    (span / MS).clamp(0, u32::MAX.into()) as u32
+}
+
+/// The time between one station's notes. Everyone's notes must fit in their share of any member's link,
+/// since it may lead, and of any other link, since somebody there may look.
+pub(crate) fn period(Metadata { roster, council, .. }: &Metadata) -> Micros {
+    // A calm leaf pings, and so gets a batch, only every fourth beat.
+    let share = |id| if council.contains(&id) { USUAL_SHARE } else { BURST_SHARE / 8.0 };
+    let rooms_mbit = roster.iter().map(|(id, station)| share(id) * station.link_mbit);
+    let all_mbit = roster.0.len() as f32 * NOTE_BITS / 1e6;
+    micros((all_mbit / rooms_mbit.fold(f32::INFINITY, f32::min)).min(600.0)).max(MIN_PERIOD)
+}
+
+/// How many notes may leave with one ping or heartbeat.
+pub(crate) fn batch(link_mbit: f32) -> usize {
+    ((BURST_SHARE * link_mbit * 1e6 * seconds(PING_INTERVAL) / NOTE_BITS) as usize).clamp(4, 1000)
+}
+
+/// What one child has asked for, and has been sent.
+#[derive(Default)]
+pub(crate) struct Subscription {
+    pub watching: bool,
+    pub wants_curve: bool,
+    cursor: Cursor,
+    told_complete: bool,
+    has_curve: bool,
+    /// On a scarce link, when its next batch may go.
+    next_batch_at: Micros,
+    /// The number of the last run summary that it has no need of.
+    run_summary: Option<u64>,
+}
+
+impl Subscription {
+    /// How many notes may go to this child now, over a link of this speed. Even a trickle sends a
+    /// note every `max_gap`, or the viewer would take healthy stations for silent ones.
+    pub fn take_batch(&mut self, now: Micros, link_mbit: f32, max_gap: Micros) -> usize {
+        if !self.watching || now < self.next_batch_at {
+            return 0;
+        }
+        let notes = batch(link_mbit);
+        if link_mbit < SCARCE_MBIT {
+            let gap = (NOTE_BITS / (TRICKLE_SHARE * link_mbit)) as Micros;
+            // A batch leaves only with a heartbeat. The time spent waiting for one is made up for.
+            let due_at = self.next_batch_at.max(now - SLOW_PING_INTERVAL);
+            self.next_batch_at = due_at + notes as Micros * gap.min(max_gap);
+        }
+        notes
+    }
+}
+
+/// One station's part in telemetry.
+#[derive(Default)]
+pub(crate) struct Telemetry {
+    note_store: NoteStore,
+    pub event_stats: EventStats,
+    pub period: Micros,
+    pub next_note_at: Micros,
+    /// When this station last took the lead.
+    pub leading_since: Micros,
+    /// The parent has been sent every note before this.
+    inward: Cursor,
+    /// Until when somebody at this station counts as looking.
+    viewer_until: Micros,
+    /// Whether the parent has been told that this branch is watching.
+    subscribed: bool,
+    /// Whether the parent has sent all its notes since then.
+    pub complete: bool,
+    pub bulletins: VecDeque<(Micros, RunSummary)>,
+    run_summary_count: u64,
+    pub curve: Curve,
+    /// Whether the curve reaches back before this station's start, as far as anyone's does.
+    has_earlier_curve: bool,
+}
+
+impl Telemetry {
+    pub fn note_event(&mut self, now: Micros, me: StationId, event: &Event) {
+        if let Some(repair) = self.event_stats.note(now, event) {
+            self.keep_own(now, me, Note::Repair(repair));
+        }
+        match event {
+            // A fresh note also tells the new parent whether this branch is watching.
+            Event::Parent { .. } => self.next_note_at = now,
+            Event::Leading(true) => (self.leading_since, self.has_earlier_curve) = (now, true),
+            _ => {}
+        }
+    }
+
+    pub fn keep_own(&mut self, now: Micros, me: StationId, note: Note) {
+        self.keep(now, Source::Own, AgedNote { station: me, age_ms: 0, note });
+    }
+
+    pub fn keep(&mut self, now: Micros, source: Source, aged: AgedNote) {
+        self.note_store.keep(now, source, aged);
+    }
+
+    /// A station's latest metrics, and when it measured them.
+    pub fn metrics(&self, station: StationId) -> Option<(Micros, StationMetrics)> {
+        let (at, Note::StationMetrics(metrics)) =
+            self.note_store.get(station, Kind::StationMetrics)?
+        else {
+            return None;
+        };
+        Some((at, *metrics))
+    }
+
+    /// A station's latest repair, and when it ended.
+    pub fn repair(&self, station: StationId) -> Option<(Micros, &Repair)> {
+        let (at, Note::Repair(repair)) = self.note_store.get(station, Kind::Repair)? else {
+            return None;
+        };
+        Some((at, repair))
+    }
+
+    pub fn add_run_summary(&mut self, now: Micros, run_summary: RunSummary) {
+        if run_summary.steps_per_s > 0.0 && run_summary.loss != 0.0 {
+            self.curve.push(run_summary.elapsed_ms as f32 / 1e3, run_summary.loss);
+        }
+        if self.bulletins.len() == MAX_BULLETINS {
+            self.bulletins.pop_front();
+        }
+        self.bulletins.push_back((now, run_summary));
+        self.run_summary_count += 1;
+    }
+
+    pub fn add_earlier_curve(&mut self, curve: &Curve) {
+        self.curve.prepend(curve);
+        self.has_earlier_curve = true;
+    }
+
+    pub fn watch(&mut self, now: Micros) {
+        self.viewer_until = now + WATCH_FOR;
+    }
+
+    /// Takes the parent's word on whether it has sent everything.
+    pub fn hear_complete(&mut self, complete: bool) {
+        self.complete |= complete && self.subscribed;
+    }
+
+    /// What should go to the parent with this ping.
+    pub fn inward(&mut self, now: Micros, watched: bool, batch: usize) -> Option<TelemetryMessage> {
+        let watching = watched || now < self.viewer_until;
+        let changed = std::mem::replace(&mut self.subscribed, watching) != watching;
+        self.complete &= watching;
+        let notes = self.note_store.take(now, &mut self.inward, Source::Parent, batch);
+        let is_news = changed || !notes.is_empty();
+        is_news.then_some(TelemetryMessage::Inward {
+            watching,
+            wants_curve: !self.has_earlier_curve,
+            notes,
+        })
+    }
+
+    /// What should go to a child with this heartbeat. The head of a tree has no parent to wait
+    /// for, so its own notes count as complete.
+    pub fn outward(
+        &self,
+        now: Micros,
+        (child, subscription): (StationId, &mut Subscription),
+        is_head: bool,
+        batch: usize,
+    ) -> Option<TelemetryMessage> {
+        let mut notes = Vec::new();
+        if subscription.watching {
+            notes =
+                self.note_store.take(now, &mut subscription.cursor, Source::Child(child), batch);
+        }
+        let complete = subscription.watching
+            && (is_head || self.complete)
+            && self.note_store.is_at_end(subscription.cursor);
+        let completed = complete && !subscription.told_complete;
+        subscription.told_complete = complete;
+
+        let is_new = subscription
+            .run_summary
+            .replace(self.run_summary_count)
+            .is_some_and(|n| n < self.run_summary_count);
+        let run_summary =
+            self.bulletins.back().filter(|_| is_new).map(|(_, latest)| latest.clone());
+        let curve = self.has_earlier_curve && subscription.wants_curve && !subscription.has_curve;
+        subscription.has_curve |= curve;
+        let curve = curve.then(|| self.curve.clone());
+        let is_news = completed || !notes.is_empty() || run_summary.is_some() || curve.is_some();
+        is_news.then_some(TelemetryMessage::Outward { complete, notes, run_summary, curve })
+    }
+}

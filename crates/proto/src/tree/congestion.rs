@@ -1,0 +1,118 @@
+//! What a station does when its own link turns out slower than the roster says.
+//!
+//! If the link cannot bring one sum a round, the station would fall behind for ever, so it asks the
+//! leader for longer rounds. If it cannot take the sums to the children, the station lets them go.
+
+use crate::tree::link_gauge::LinkGauge;
+use crate::{Layout, MS, Micros, SECOND};
+
+/// A seal that comes this late may only have met a busy processor.
+const NOISE: Micros = 50 * MS;
+/// How long a choked relay takes no children. It doubles if that recurs.
+const BACKOFF: Micros = 15 * SECOND;
+
+/// How a seal came from the parent.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Route {
+    Tree,
+    Raft,
+}
+
+#[derive(Default)]
+pub(crate) struct Congestion {
+    /// Where the links set the pace, queues are usual and fast links are few. A relay that rested would
+    /// pass its children to a slower one, which would rest in turn, and the tree would fall apart.
+    never_backs_off: bool,
+    pub gauge: LinkGauge,
+    /// How often the station has had to jump to newer metadata since it was last in step, and the length of
+    /// a round at the last jump.
+    jumps: (u32, Micros),
+    /// Whether the last seal showed a link too slow for relaying, be it ours or the parent's.
+    seems_slow: bool,
+    choked_since: Option<Micros>,
+    backoffs: u32,
+    backoff_until: Option<Micros>,
+    needed_until: Option<Micros>,
+}
+
+impl Congestion {
+    pub fn new(layout: &Layout) -> Congestion {
+        Congestion { never_backs_off: layout.fragments > 1, ..Congestion::default() }
+    }
+
+    /// Decides whether to rest, after a seal that the plan's slowest link would have brought in `planned`.
+    pub fn review(
+        &mut self,
+        now: Micros,
+        route: Route,
+        (planned, period): (Micros, Micros),
+        childless: bool,
+    ) {
+        let time = self.gauge.seal_time();
+        let falls_behind = self.gauge.is_queueing() && time > period;
+        // Longer rounds hide the trouble, but a station with such a link should take on no children.
+        let is_slow = childless && time > (2 * planned).max(period / 4).max(NOISE);
+        self.seems_slow = falls_behind || is_slow;
+        // Entries may be slow because the leader's link is, and then the members must stay fit to lead.
+        if self.seems_slow && (route == Route::Tree || self.is_backing_off(now)) {
+            self.back_off(now);
+        }
+    }
+
+    /// How much of each round the link needs. It needs more while it has a queue to clear.
+    pub fn need(&self) -> Micros {
+        let time = self.gauge.seal_time();
+        let measured = if self.gauge.is_queueing() { time * 3 / 2 } else { time };
+        // A second jump means that the parent forgot the seals that followed the model, before the model
+        // had arrived. That would go on for ever.
+        measured.max(if self.jumps.0 > 1 { 3 * self.jumps.1 } else { 0 })
+    }
+
+    pub fn note_jump(&mut self, period: Micros) {
+        self.jumps = (self.jumps.0.saturating_add(1), period);
+    }
+
+    pub fn note_in_step(&mut self) {
+        self.jumps.0 = 0;
+    }
+
+    /// Notes whether sums are waiting for our own link. If they keep waiting, the station rests.
+    pub fn note_choking(&mut self, now: Micros, choked: bool) {
+        self.choked_since = choked.then(|| self.choked_since.unwrap_or(now));
+        if self.choked_since.take_if(|since| now - *since > 200 * MS).is_some() {
+            self.back_off(now);
+        }
+    }
+
+    /// Takes the link to be too slow for relaying or leading.
+    pub fn back_off(&mut self, now: Micros) {
+        if !self.is_backing_off(now) {
+            let recurs = self.backoff_until.is_some_and(|until| now < until + 4 * BACKOFF);
+            self.backoffs = if recurs { self.backoffs + 1 } else { 0 };
+        }
+        self.backoff_until = Some(now + (BACKOFF << self.backoffs.min(4)));
+    }
+
+    /// Others' links are no better than ours, so for a while only longer rounds can help.
+    pub fn carry_on(&mut self, now: Micros) {
+        self.needed_until = Some(now + 4 * BACKOFF);
+    }
+
+    fn may_back_off(&self, now: Micros) -> bool {
+        !self.never_backs_off && self.needed_until.is_none_or(|until| now >= until)
+    }
+
+    pub fn is_choked(&self, now: Micros) -> bool {
+        self.may_back_off(now) && self.choked_since.is_some()
+    }
+
+    /// Whether the station rests, or may have to.
+    pub fn is_congested(&self, now: Micros) -> bool {
+        self.is_backing_off(now) || self.seems_slow && self.may_back_off(now)
+    }
+
+    /// Whether this station should neither relay nor lead for now.
+    pub fn is_backing_off(&self, now: Micros) -> bool {
+        self.may_back_off(now) && self.backoff_until.is_some_and(|until| now < until)
+    }
+}

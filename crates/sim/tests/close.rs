@@ -1,7 +1,7 @@
 //! The close of a run, when a station is away or lies.
 
 use relaywood_proto::{MS, Micros, SECOND, StationId, Trust};
-use relaywood_sim::{Attack, Fault, Harm, Operator, Scenario, Target, World};
+use relaywood_sim::{Attack, Fault, Harm, Loss, Operator, Scenario, Target, World};
 
 const CUT_OFF: Harm = Harm::Partition { inward: true, outward: true };
 
@@ -86,4 +86,21 @@ fn a_liar_that_keeps_offering_cannot_hold_a_finished_run_open() {
     assert_eq!(closing_by(&mut world, 65), Some(vec![5]));
     let seals = &world.record().seals;
     assert!(seals.iter().any(|sealed| sealed.at > 50 * SECOND && !sealed.manifest.is_empty()));
+}
+
+/// Only a leaf follows the council to the end of training, and then the council's disks go back.
+#[test]
+fn having_drained_in_seals_that_were_abandoned_does_not_count() {
+    let mut scenario = Scenario { reckless: true, ..short_run(8, 0) };
+    (scenario.settings.council_size, scenario.machines[7].trust) = (Some(3), Trust::Partial);
+    let stations = |ids: std::ops::Range<u32>| Target::Stations(ids.map(StationId).collect());
+    let old_disk = Harm::Crash { loss: Loss::Recent(52 * SECOND), silent: false };
+    scenario.machines[..3].iter_mut().for_each(|machine| machine.link_mbit = 500.0);
+    scenario.faults =
+        vec![fault(10, 60, stations(3..7), Harm::Pause), fault(60, 61, stations(0..3), old_disk)];
+    let mut world = World::new(scenario);
+    assert_eq!(closing_by(&mut world, 59), None);
+    assert!(world.node(StationId(7)).unwrap().is_over());
+    assert_eq!(closing_by(&mut world, 200), Some(vec![]));
+    assert!(world.record().abandoned().count() > 0);
 }

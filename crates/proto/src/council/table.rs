@@ -165,11 +165,14 @@ impl Table {
     /// The stations that are not known to have drained.
     ///
     /// A station that has drained accepts nothing more, even after a restart, so its row stays true
-    /// however old it is. Only a new epoch, or a command to train for longer, can undo that.
-    pub fn undrained(&self, metadata: &Metadata) -> Vec<StationId> {
+    /// however old it is, unless the run is extended. But the verdicts may be in seals that have been
+    /// abandoned, so only a row of the leader's own `term` counts.
+    pub fn undrained(&self, metadata: &Metadata, term: u64) -> Vec<StationId> {
         let admin = &metadata.admin;
-        let has_drained =
-            |row: &Row| row.drained && row.epoch == admin.epoch() && row.round >= admin.extended_at;
+        let has_drained = |row: &Row| {
+            let is_ours = (row.epoch, row.term) == (admin.epoch(), term);
+            row.drained && is_ours && row.round >= admin.extended_at
+        };
         let stations = metadata.roster.iter().map(|(id, _)| id);
         stations.filter(|id| !self.get(*id).is_some_and(has_drained)).collect()
     }

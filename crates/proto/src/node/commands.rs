@@ -28,7 +28,7 @@ impl Node {
 
     /// What the operator's part of the next seal holds. It comes after the other amendments, which
     /// were worked out for the roster as it was.
-    pub(super) fn commanded_amendment(&mut self) -> Option<Amendment> {
+    pub(super) fn commanded_amendment(&mut self, term: u64) -> Option<Amendment> {
         let command = self.leadership.as_mut()?.command.take();
         let sealer = self.sealer()?;
         let metadata = sealer.tip().metadata();
@@ -41,7 +41,7 @@ impl Node {
             return None;
         }
         // Whoever has not drained may hold accepted updates, and only the operator may give up on those.
-        let undrained = self.table.undrained(metadata);
+        let undrained = self.table.undrained(metadata, term);
         let is_draining =
             self.table.present(self.now).any(|row| undrained.binary_search(&row.station).is_ok());
         let patience = match is_draining {

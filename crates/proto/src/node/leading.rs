@@ -316,8 +316,8 @@ impl Node {
             return;
         }
         let mut amendments = self.amendments(&report, &summary);
-        amendments.extend(self.commanded_amendment());
         let term = self.leadership.as_ref().map_or(0, |leadership| leadership.term);
+        amendments.extend(self.commanded_amendment(term));
         let stable = self.stable_round(term);
         let (Some(Leadership { sealer: Some(sealer), .. }), Some(council)) =
             (&mut self.leadership, &mut self.council)

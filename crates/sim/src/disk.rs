@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rand::Rng;
-use relaywood_proto::{File, Micros, Seal, Ticket, Write};
+use relaywood_proto::{File, Layout, Micros, Round, Seal, Ticket, Write};
 
 use crate::Dice;
 
@@ -56,11 +56,26 @@ impl Disk {
         Some(ticket)
     }
 
-    /// The newest seal in the metadata or the log of seals. Their records begin with one.
-    pub fn newest_seal(&self) -> Option<Arc<Seal>> {
-        let last = |file| postcard::from_bytes::<Seal>(self.durable.get(&file)?.last()?).ok();
-        let seals = File::SEALS.into_iter().chain([File::Metadata]).filter_map(last);
-        seals.max_by_key(|seal| seal.round).map(Arc::new)
+    /// The seal to which the log of seals can bring the metadata and every fragment, if there is one.
+    pub fn whole_model(&self, layout: &Layout) -> Option<Arc<Seal>> {
+        // The metadata and the log's records begin with a seal. A seal and a fragment begin with a round.
+        let round_of = |record: &Bytes| postcard::from_bytes::<Round>(record).unwrap_or_default();
+        let records = |file| self.durable.get(&file).into_iter().flatten();
+        let mut newest = records(File::Metadata).next().map_or(Round(0), round_of);
+        let mut awaited = newest + 1;
+        for id in layout.fragment_ids() {
+            let round = records(File::Fragment(id)).next().map(round_of)?;
+            (newest, awaited) = (newest.max(round), awaited.min(layout.next_round(id, round)));
+        }
+        let mut reached = records(File::Metadata).next();
+        let mut logs = File::SEALS;
+        logs.sort_by_key(|file| records(*file).last().map(round_of));
+        for record in logs.into_iter().flat_map(records) {
+            if round_of(record) == awaited {
+                (reached, awaited) = (Some(record), awaited + 1);
+            }
+        }
+        postcard::from_bytes(reached.filter(|_| awaited > newest)?).ok().map(Arc::new)
     }
 
     /// The bytes that `file` holds, and the writes to it that wait.

@@ -38,7 +38,7 @@ pub enum Happening<'a> {
     Flipped(Flip, Option<Round>),
     /// It began to write a checkpoint that does not match its digest.
     SavedCorrupt(File),
-    /// The newest seal in its metadata or its log of seals, as its disk now has them, if it has a model too.
+    /// The seal as of which its disk now holds the metadata and the whole model, if there is one.
     Stored(Option<&'a Arc<Seal>>),
     /// The operator made it the founder of a new council.
     Refounded,

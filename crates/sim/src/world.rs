@@ -195,9 +195,7 @@ impl World {
     }
 
     pub(crate) fn witness_disk(&mut self, station: StationId) -> Checked {
-        let (disk, layout) = (&self.hosts[station.index()].disk, &self.record.layout);
-        let has_model = layout.fragment_ids().all(|id| disk.usage(File::Fragment(id)).0 > 0);
-        let seal = disk.newest_seal().filter(|_| has_model);
+        let seal = self.hosts[station.index()].disk.whole_model(&self.record.layout);
         self.witness(station, Happening::Stored(seal.as_ref()))
     }
 

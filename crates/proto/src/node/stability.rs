@@ -25,23 +25,28 @@ impl Node {
 
     /// The newest round as of which the disk holds the metadata and the whole model.
     pub(super) fn durable_round(&self) -> Option<Round> {
-        self.seal_log.durable_round(self.checkpoints.durable_round(self.chain.layout()))
+        let checkpointed = self.checkpoints.durable_round(self.chain.layout());
+        // After a gap in the log, some files are ahead of what the others can be brought to.
+        let is_whole = |round: &Round| Some(*round) >= self.checkpoints.newest_round();
+        self.seal_log.durable_round(checkpointed).filter(is_whole)
     }
 
     pub(super) fn advance_saving(&mut self) {
-        // Seals leave the council through its children, so those keep them from the first moment.
-        let seats = &self.chain.metadata().council;
-        let prompt = self.council.is_none()
-            && self.uplink.parent().is_some_and(|parent| seats.contains(&parent.station));
         let checkpointed = self.checkpoints.durable_round(self.chain.layout());
-        self.seal_log.advance(self.now, prompt, checkpointed, &mut self.effects);
         // The log is of no use until every fragment has a checkpoint to start from.
         if checkpointed.is_none() && self.chain.roster().may_relay(self.me) {
             self.checkpoints.hurry(self.now, Round(0), self.chain.layout());
         }
         if self.epochs.may_checkpoint() {
-            self.checkpoints.advance(self.now, &self.chain, &self.replica, &mut self.effects);
+            let (chain, replica, log) = (&self.chain, &self.replica, &self.seal_log);
+            self.checkpoints.advance(self.now, chain, replica, log, &mut self.effects);
         }
+        // Seals leave the council through its children, so those keep them from the first moment.
+        let seats = &self.chain.metadata().council;
+        let is_child = self.council.is_none()
+            && self.uplink.parent().is_some_and(|parent| seats.contains(&parent.station));
+        let prompt = is_child || self.checkpoints.awaits_log();
+        self.seal_log.advance(self.now, prompt, checkpointed, &mut self.effects);
     }
 
     /// On the leader: the newest round that most of the stations that may relay have on disk.

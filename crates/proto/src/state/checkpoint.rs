@@ -2,6 +2,9 @@
 //!
 //! Checkpoints shorten a restart, and let the council drop old entries. Only on a council member is
 //! anything lost with them, and there the log reaches back to the oldest of them.
+//!
+//! The log of seals is a write-ahead log: a checkpoint waits until the seal that it is as of has been
+//! synced there. Otherwise a crash could leave one file ahead of anything that the others can reach.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::io::effects::Effects;
 use crate::state::replica::{Fragment, Replica};
+use crate::state::seal_log::SealLog;
 use crate::{
     Chain, Corruption, Digest, File, FragmentId, Genesis, Halt, Layout, Metadata, Micros, Round,
     SECOND, Seal, SealedMetadata, Ticket, encode,
@@ -32,6 +36,8 @@ struct Header {
 pub(crate) struct Checkpoints {
     /// For each file, the round that it holds durably, and when it is next to be written.
     files: BTreeMap<File, (Option<Round>, Micros)>,
+    /// Copies that wait for the log of seals, each with its round.
+    held: Vec<(File, Round, Vec<Bytes>)>,
     in_flight: BTreeMap<Ticket, (File, Round)>,
     next_at: Micros,
 }
@@ -84,12 +90,13 @@ impl Checkpoints {
         let fragments = chain.layout().fragment_ids().map(File::Fragment);
         let files = fragments.zip(saved.iter().map(|round| (*round, due)));
         let files = files.chain([(File::Metadata, (Some(chain.round()), due))]).collect();
-        Checkpoints { files, in_flight: BTreeMap::new(), next_at: due }
+        Checkpoints { files, held: Vec::new(), in_flight: BTreeMap::new(), next_at: due }
     }
 
     /// Treats every file as never written, because what it holds may be of an earlier epoch.
     pub fn forget(&mut self, now: Micros) {
         self.files.values_mut().for_each(|file| *file = (None, now));
+        self.held.clear();
         self.in_flight.clear();
         self.next_at = now;
     }
@@ -108,28 +115,44 @@ impl Checkpoints {
         now: Micros,
         chain: &Chain,
         replica: &Replica,
+        log: &SealLog,
         effects: &mut Effects,
     ) {
+        self.copy_due(now, chain, replica, effects);
+        for (file, round, records) in self.held.extract_if(.., |held| !log.is_unsynced(held.1)) {
+            self.in_flight.insert(effects.replace(file, records), (file, round));
+        }
+    }
+
+    /// Whether a checkpoint is waiting for the log of seals.
+    pub fn awaits_log(&self) -> bool {
+        !self.held.is_empty()
+    }
+
+    fn copy_due(&mut self, now: Micros, chain: &Chain, replica: &Replica, effects: &mut Effects) {
         if now < self.next_at {
             return;
         }
         self.next_at = now + SECOND;
         // Each seal checks the metadata too, but corrupt ones may be why no seal is taken.
         effects.require(chain.verify());
-        while self.in_flight.len() < MAX_IN_FLIGHT
+        while self.held.len() + self.in_flight.len() < MAX_IN_FLIGHT
             && let Some(file) = self.stalest_due(now, chain, replica)
             && let Some(round) = round_held(file, chain, replica)
             && let Some(records) = effects.require(contents(file, chain, replica))
         {
             self.files.entry(file).and_modify(|(_, due)| *due = now + INTERVAL);
-            self.in_flight.insert(effects.replace(file, records), (file, round));
+            self.held.push((file, round, records));
         }
     }
 
     /// The file to write next. The one that is furthest behind goes first, so a disk that cannot keep
     /// up with the rounds still comes to every file in turn.
     fn stalest_due(&self, now: Micros, chain: &Chain, replica: &Replica) -> Option<File> {
-        let is_writing = |file| self.in_flight.values().any(|(writing, _)| *writing == file);
+        let is_writing = |file| {
+            self.held.iter().any(|(held, ..)| *held == file)
+                || self.in_flight.values().any(|(writing, _)| *writing == file)
+        };
         let wanted = self.files.iter().filter(|(file, (saved, due))| {
             *due <= now
                 && round_held(**file, chain, replica).is_some_and(|round| Some(round) != *saved)
@@ -145,6 +168,11 @@ impl Checkpoints {
             self.files.entry(file).and_modify(|(saved, _)| *saved = Some(round));
             self.next_at = now;
         }
+    }
+
+    /// The newest round that any file is as of.
+    pub fn newest_round(&self) -> Option<Round> {
+        self.files.values().filter_map(|(saved, _)| *saved).max()
     }
 
     /// The newest round from which everything could be rebuilt after a crash, given the later seals.

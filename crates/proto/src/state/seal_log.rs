@@ -104,6 +104,11 @@ impl SealLog {
         }
     }
 
+    /// Whether this round's seal is on its way to the disk.
+    pub fn is_unsynced(&self, round: Round) -> bool {
+        round > self.synced && self.added.is_some_and(|(_, last)| round <= last)
+    }
+
     /// The newest round as of which the disk holds the whole model, given what the checkpoints cover.
     pub fn durable_round(&self, checkpointed: Option<Round>) -> Option<Round> {
         let joins = |round: Round| self.added.is_some_and(|(first, _)| first <= round + 1);

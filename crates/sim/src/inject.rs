@@ -2,7 +2,7 @@
 
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
-use relaywood_proto::{MS, Micros, Output, SECOND, StationId};
+use relaywood_proto::{MS, Micros, Output, SECOND, StationId, founding_writes};
 
 use crate::agenda::Action;
 use crate::check::Checked;
@@ -161,7 +161,8 @@ impl World {
             disk.wipe();
             0
         };
-        if since == 0 && loss != Loss::Everything {
+        let founding = founding_writes(&self.genesis, id);
+        if founding.iter().all(|write| disk.read(write.file) == write.records) {
             self.record.branches.pristine.insert(id);
         }
         self.witness_disk(id)?;

@@ -139,3 +139,37 @@ fn a_station_that_would_lose_an_update_halts_and_says_so() {
         assert!(matches!(halted, Some(Halt::Fork { .. })), "station {id}: {halted:?}");
     }
 }
+
+/// Checkpoints are taken at any moment, and seals are logged only once a second.
+#[test]
+fn a_station_has_a_whole_model_on_its_disk_at_whatever_moment_the_power_fails() {
+    for at_ms in (12_000..22_000).step_by(500) {
+        let blackout = fault(at_ms, at_ms + 1, 0..STATIONS, crash(Loss::Unsynced));
+        let mut scenario = scenario(vec![blackout]);
+        scenario.set_model(28, 7);
+        let mut world = World::new(scenario);
+        world.run_until((at_ms + 2) * MS).unwrap();
+        for id in OTHERS.map(StationId) {
+            assert!(world.node(id).unwrap().status().whole, "station {id}, at {at_ms} ms");
+        }
+    }
+}
+
+/// The first election waits for stations that start late, so the founders' logs stay as they were made.
+#[test]
+fn disks_from_between_the_start_and_the_first_election_do_not_pass_for_a_founding() {
+    let mut scenario = scenario(vec![
+        fault(100, 5_000, 0..1, Harm::Pause),
+        fault(20_100, 21_000, COUNCIL, crash(Loss::Recent(17 * SECOND))),
+        fault(20_100, 35_000, 11..STATIONS, CUT_OFF),
+        fault(20_100, 35_000, 3..11, crash(Loss::Unsynced)),
+    ]);
+    scenario.calm_at = 35 * SECOND;
+    let mut world = World::new(scenario);
+    world.run_until(21 * SECOND).unwrap();
+    while world.now() < 34 * SECOND {
+        world.run_until(world.now() + 100 * MS).unwrap();
+        assert!(world.nodes().all(|(_, node)| !node.status().voting));
+    }
+    finish(world);
+}

@@ -76,6 +76,8 @@ pub(crate) struct Council {
     raft: RawNode<Log>,
     rejoin: Rejoin,
     nonce: u64,
+    /// Whether this is the station's first start in the run, or it has just founded an epoch.
+    is_new: bool,
     office: Option<Office>,
     writes: Writes,
     timer: Timer,
@@ -133,6 +135,7 @@ impl Council {
             raft: RawNode::new(&config, log, &logger).expect("the settings and the log are valid"),
             rejoin: Rejoin::Asking(Inquiry::new(now, nonce)),
             nonce,
+            is_new: false,
             office: None,
             writes: Writes::new(now),
             timer: Timer::new(now),
@@ -142,6 +145,11 @@ impl Council {
             sealed: Progress::default(),
             retained: (round, round),
         }
+    }
+
+    /// Says whether the log has only just been founded, and so cannot be that of an old disk.
+    pub fn newly_founded(self, is_new: bool) -> Council {
+        Council { is_new, ..self }
     }
 
     fn log(&self) -> &Log {

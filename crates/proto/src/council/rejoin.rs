@@ -135,11 +135,12 @@ impl Inquiry {
         all.into_iter().copied().collect()
     }
 
-    /// Whether the logs are as the run's or the epoch's founding left them. The stations need not all
-    /// have started yet.
+    /// Whether the run or the epoch is being founded, when the stations need not all have started yet.
+    /// The logs alone do not show it: an old disk may be from just before the first election.
     fn is_founding(&self, majority: usize) -> bool {
-        let logs = || self.answers.values().filter_map(|standing| standing.last);
-        logs().count() >= majority && logs().all(|last| last == FOUNDING)
+        let logs = || self.answers.values().filter(|standing| standing.last.is_some());
+        logs().filter(|standing| standing.is_new).count() >= majority
+            && logs().all(|standing| standing.last == Some(FOUNDING))
     }
 
     /// Moves the inquiry on, given our own standing among the answers, and how far our metadata go.
@@ -227,7 +228,16 @@ impl Council {
         let (logged, sealed) = (self.log().round_at(last.index), self.sealed);
         let (last, proposed) =
             (Some(last).filter(|last| last.index > 0), self.log().proposed_voters());
-        Standing { term: raft.term, last, led, voters, proposed, logged, sealed }
+        Standing {
+            term: raft.term,
+            last,
+            led,
+            voters,
+            proposed,
+            logged,
+            is_new: self.is_new,
+            sealed,
+        }
     }
 
     /// The stations that this member is asking, besides the other members.

@@ -61,6 +61,8 @@ pub(super) struct Standing {
     pub proposed: Vec<StationId>,
     /// The last round in its log, committed or not.
     pub logged: Round,
+    /// Whether this is its first start in the run, or it has just founded an epoch.
+    pub is_new: bool,
     /// How far its metadata and its model have come.
     pub sealed: Progress,
 }

@@ -197,7 +197,8 @@ impl Node {
             let log = council::founding_log(&[self.me], round);
             self.effects.replace(File::Council, log.clone());
             let nonce = self.rng.random();
-            self.council = Some(Council::new(self.now, self.me, nonce, &log, &mut self.effects));
+            let council = Council::new(self.now, self.me, nonce, &log, &mut self.effects);
+            self.council = Some(council.newly_founded(true));
         }
     }
 }

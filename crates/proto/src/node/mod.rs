@@ -174,7 +174,8 @@ impl Node {
         outbox.settle(&chain, &[], &mut effects);
         let council_log = read(File::Council);
         let council = (!council_log.is_empty())
-            .then(|| Council::new(now, me, rng.random(), &council_log, &mut effects));
+            .then(|| Council::new(now, me, rng.random(), &council_log, &mut effects))
+            .map(|council| council.newly_founded(first_start));
         let metadata = chain.metadata();
         let plan = Plan::new(settings, &metadata.roster, &metadata.council, &metadata.demoted);
         let mut node = Node {

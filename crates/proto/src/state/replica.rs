@@ -124,7 +124,8 @@ impl Replica {
         let metadata = chain.metadata();
         let mark = metadata.marks[id.index()];
         if (fragment.round, fragment.digest) == (mark.round, mark.state) {
-            fragment.ancestor = (metadata.admin.epoch(), fragment.round);
+            // Later seals may yet be abandoned.
+            fragment.ancestor = (metadata.admin.epoch(), fragment.round.min(chain.stable()));
         }
         self.fragments[id.index()] = Some(fragment);
         self.aside.remove(&id);
@@ -263,5 +264,60 @@ impl Replica {
     pub fn recall(&self, round: Round) -> Option<&Sealed> {
         let place = round.0.checked_sub(self.recent.front()?.seal.round.0)?;
         self.recent.get(usize::try_from(place).ok()?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Genesis, PublicKey, Roster, Settings, Signature, Station, StationId, Trust};
+
+    const ONLY: FragmentId = FragmentId(0);
+
+    fn state(round: u64, weight: f32) -> Fragment {
+        Fragment::new(Round(round), Params::shaped(vec![weight], &[[1, 1]]))
+    }
+
+    /// A chain whose newest seal leads to `fragment`.
+    fn chain_at(fragment: &Fragment, stable: Round) -> Chain {
+        let (name, key, address) = (String::new(), PublicKey([0; 32]), Some(String::new()));
+        let station = Station { name, key, region: 0, address, link_mbit: 1.0, trust: Trust::Full };
+        let roster = Roster(vec![station]);
+        let settings = Settings::new(&[0.0], &[[1, 1]], &roster, 0.1, 60.0);
+        let first = Chain::found(&Genesis::new(String::new(), settings, roster, &[0.0], |_| true));
+        let mut metadata = first.metadata().clone();
+        (metadata.marks[0].round, metadata.marks[0].state) = (fragment.round, fragment.digest);
+        let seal = Seal {
+            round: fragment.round,
+            previous: Digest::default(),
+            manifest: Default::default(),
+            stations: 1,
+            round_params: None,
+            step: None,
+            sum: Digest::default(),
+            checksum: 0,
+            state: fragment.digest,
+            metadata: Digest::of(&metadata),
+            horizon: fragment.round,
+            stable,
+            term: 1,
+            elapsed_ms: 0,
+            period_us: 1,
+            amendments: Vec::new(),
+            signer: StationId(0),
+            signature: Signature::default(),
+        };
+        Chain::resume(first.layout().clone(), Arc::new(seal), metadata).unwrap()
+    }
+
+    #[test]
+    fn a_snapshot_may_differ_from_our_copy_by_the_steps_that_are_not_stable_and_no_more() {
+        let ours = state(9, 0.0);
+        let chain = chain_at(&ours, Round(7));
+        let mut replica = Replica::new(chain.layout().clone(), 1.0, vec![None]);
+        replica.set(&chain, ONLY, ours);
+        // Two steps back and two forward, each of at most half the bound.
+        assert_eq!(replica.check_snapshot(ONLY, &state(9, 1.9), 0), Ok(()));
+        assert!(replica.check_snapshot(ONLY, &state(9, 4.1), 0).is_err());
     }
 }

@@ -46,9 +46,8 @@ impl World {
         if !process.node.flip_bit(place, bit) {
             return Ok(());
         }
-        let marks = &process.node.chain().metadata().marks;
         let round = match place {
-            Flip::Fragment(fragment) => Some(marks[fragment.index()].round),
+            Flip::Fragment(fragment) => process.node.fragment_round(fragment),
             _ => None,
         };
         self.witness(id, Happening::Flipped(place, round))

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use relaywood_optim::Params;
 
 use super::Node;
-use crate::FragmentId;
+use crate::{FragmentId, Round};
 
 /// Where a bit flips.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,6 +43,11 @@ impl Node {
             Flip::Steps(count) => Some(()).inspect(|()| self.replica.glitch.set((count, bit))),
         }
         .is_some()
+    }
+
+    /// The round of this station's copy of a fragment, which may be behind the metadata or ahead of them.
+    pub fn fragment_round(&self, id: FragmentId) -> Option<Round> {
+        Some(self.replica.get(id)?.round)
     }
 }
 

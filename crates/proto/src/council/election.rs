@@ -1,9 +1,6 @@
 //! When a member stands for the lead. Raft counts ticks, and this decides how long a tick is.
 
-use raft::StateRole;
-
 use super::rejoin::TERM_LEAP;
-use super::wire::{raft_id, station_of};
 use super::{Circumstances, Council};
 use crate::io::effects::Effects;
 use crate::{MS, Micros, SECOND, StationId};
@@ -40,7 +37,7 @@ impl Timer {
 
 impl Council {
     pub(super) fn election_timeout(&mut self, now: Micros, around: &Circumstances) -> Micros {
-        let leader = station_of(self.raft.raft.leader_id);
+        let leader = self.raft.leader();
         self.timer.last_leader = leader.or(self.timer.last_leader);
         self.timer.leaderless_since =
             leader.is_none().then(|| self.timer.leaderless_since.unwrap_or(now));
@@ -58,8 +55,9 @@ impl Council {
     /// A leader whose connection has closed need not be waited for. If it is in fact alive, the others
     /// will turn down the pre-vote.
     pub fn handle_disconnected(&mut self, now: Micros, peer: StationId) {
-        if self.raft.raft.leader_id == raft_id(peer) {
-            self.raft.raft.election_elapsed = self.raft.raft.election_elapsed.max(ELECTION_TICKS);
+        if self.raft.leader() == Some(peer) {
+            let silent = self.raft.silent_ticks();
+            *silent = ELECTION_TICKS.max(*silent);
             self.timer.ticked_at = now - SECOND;
         }
     }
@@ -78,7 +76,7 @@ impl Council {
             effects.is_due(now, now + tick);
             let disk_is_stuck = self.disk_is_stuck(now, timeout);
             if let Some(office) = &mut self.office {
-                office.pace.tick(tick, self.me, self.raft.store());
+                office.pace.tick(tick, self.me, self.raft.log());
             }
             // One that stood because nobody else could must pass on its log before it makes way.
             let needed = self.log().applied.voters.len() == 1
@@ -91,28 +89,18 @@ impl Council {
                 && around.reached >= Some(self.log().base.round);
             let others = around.seats.iter().filter(|id| Some(**id) != self.timer.last_leader);
             let rank = others.take_while(|id| **id != self.me).count();
-            let raft = &mut self.raft.raft;
-            if !fit && raft.state != StateRole::Follower {
-                raft.become_follower(raft.term, 0);
+            if !fit {
+                self.raft.stand_down();
             }
-            // This replaces the library's own draw, which a seed could not replay.
-            let mut turn = ELECTION_TICKS + 1 + rank * STAGGER_TICKS;
+            let (mut turn, term) = (ELECTION_TICKS + 1 + rank * STAGGER_TICKS, self.raft.term());
             // Two members that have split a vote may hold the same rank, and would split the next.
-            let stood = raft.vote == raft.id && !raft.term.is_multiple_of(TERM_LEAP);
-            if stood && raft.leader_id == 0 {
-                turn += self.nonce.rotate_right(4 * (raft.term % 16) as u32) as usize % 16;
+            let stood = self.raft.has_voted_for_itself() && !term.is_multiple_of(TERM_LEAP);
+            if stood && self.raft.leader().is_none() {
+                turn += self.nonce.rotate_right(4 * (term % 16) as u32) as usize % 16;
             }
             // A pre-vote protects a leader that still lives, and this one has said that it does not.
-            raft.pre_vote = rank > 0 || self.resigned_term != Some(raft.term);
-            // A lone voter wins at once, and the library would panic if its log were not synced.
-            let stands = fit && raft.raft_log.persisted == raft.raft_log.last_index();
-            raft.set_randomized_election_timeout(if stands { turn } else { usize::MAX - 1 });
-            // The library never has a learner stand.
-            if is_learner && raft.state != StateRole::Leader && raft.pass_election_timeout() {
-                raft.election_elapsed = 0;
-                _ = self.raft.campaign();
-            }
-            self.raft.tick();
+            let pre_vote = rank > 0 || self.resigned_term != Some(term);
+            self.raft.tick(fit.then_some(turn), pre_vote, is_learner);
         }
     }
 }

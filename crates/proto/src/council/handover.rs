@@ -5,11 +5,10 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use raft::eraftpb::MessageType;
-
 use super::election::{ELECTION_TICKS, STAGGER_TICKS};
 use super::log::Log;
-use super::wire::{Body, RaftMessage, raft_id};
+use super::raft::Kind;
+use super::wire::{Body, RaftMessage};
 use super::{Council, send};
 use crate::io::effects::Effects;
 use crate::{Micros, StationId};
@@ -79,7 +78,7 @@ impl Council {
 
     /// Gives up the lead.
     pub fn resign(&mut self) {
-        self.raft.raft.become_follower(self.raft.raft.term, 0);
+        self.raft.resign();
     }
 
     /// Tells the others that `term` has no leader any more, so that they need not wait to find out.
@@ -93,17 +92,17 @@ impl Council {
     /// A leader's last entry can reach us and miss its successor, whom we then cannot vote for. We take
     /// the next turn, rather than wait out a timeout. If it wins anyway, our pre-vote comes to nothing.
     pub(super) fn follow_failed_successor(&mut self, message: &RaftMessage) {
-        let succeeds = message.kind() == Some(MessageType::MsgRequestVote)
+        let succeeds = message.kind() == Some(Kind::Vote)
             && self.resigned_term.map(|term| term + 1) == Some(message.term);
-        if succeeds && message.log < self.log().last() && self.raft.raft.leader_id == 0 {
-            self.raft.raft.election_elapsed = ELECTION_TICKS + STAGGER_TICKS;
+        if succeeds && message.log < self.log().last() && self.raft.leader().is_none() {
+            *self.raft.silent_ticks() = ELECTION_TICKS + STAGGER_TICKS;
         }
     }
 
     pub(super) fn handle_resignation(&mut self, now: Micros, from: StationId, term: u64) {
-        if (self.raft.raft.leader_id, self.raft.raft.term) == (raft_id(from), term) {
+        if (self.raft.leader(), self.raft.term()) == (Some(from), term) {
             self.handle_disconnected(now, from);
-            self.raft.raft.leader_id = 0;
+            self.raft.forget_leader();
             self.resigned_term = Some(term);
         }
     }

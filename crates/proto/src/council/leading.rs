@@ -3,14 +3,13 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use raft::{ProgressState, SnapshotStatus, StateRole};
 
 use super::handover::Pace;
 use super::seats::{Move, Watch};
-use super::wire::{Body, Position, Purpose, raft_id};
+use super::wire::{Body, Position, Purpose};
 use super::{Circumstances, Council, send};
 use crate::io::effects::Effects;
-use crate::{Amendment, Chain, Link, Micros, SECOND, Seal, Settings, StationId, encode};
+use crate::{Amendment, Chain, Link, Micros, SECOND, Seal, Settings, StationId};
 
 /// Each round puts an entry and a notice of commit on a member's link, so this is three rounds' worth.
 const SLOW_BACKLOG: u32 = 6;
@@ -44,7 +43,7 @@ struct Admission {
 impl Council {
     /// The term in which this member leads.
     pub fn leading_term(&self) -> Option<u64> {
-        (self.raft.raft.state == StateRole::Leader).then_some(self.raft.raft.term)
+        self.raft.is_leader().then_some(self.raft.term())
     }
 
     /// Whether this leader has committed an entry of its own, and so knows all that came before.
@@ -54,11 +53,11 @@ impl Council {
 
     /// Whether Raft is taking every committed seal to this member as it goes.
     pub fn feeds(&self, member: StationId) -> bool {
-        let progress = self.raft.raft.prs().get(raft_id(member)).filter(|_| self.is_established());
+        let progress = self.raft.replication(member).filter(|_| self.is_established());
         let committed = self.log().committed().index;
         progress.is_some_and(|progress| {
-            progress.state == ProgressState::Replicate
-                && progress.next_idx > committed
+            progress.is_streaming
+                && progress.next > committed
                 && progress.matched + FED_AHEAD >= committed
         })
     }
@@ -72,10 +71,9 @@ impl Council {
     /// Returns whether Raft took the proposal.
     pub fn propose(&mut self, seal: &Seal, proposal: Bytes) -> bool {
         let purpose = Purpose::Seal(seal.round);
-        let taken = self.leading_term().is_some()
-            && self.raft.propose(encode(&purpose), proposal.into()).is_ok();
+        let taken = self.leading_term().is_some() && self.raft.propose(purpose, proposal);
         if let Some(office) = self.office.as_mut().filter(|_| taken) {
-            let index = self.raft.raft.raft_log.last_index();
+            let index = self.raft.last().index;
             office.pace.note_proposal(index, seal.period_us.into());
         }
         taken
@@ -93,16 +91,15 @@ impl Council {
         let mut others = self.log().applied.voters.iter().filter(|id| **id != self.me);
         let successor =
             others.clone().all(|id| !leaving.contains_key(id)) && others.any(|id| self.feeds(*id));
-        let office = self.office.as_mut().filter(|_| !self.raft.raft.has_pending_conf())?;
+        let office = self.office.as_mut().filter(|_| !self.raft.is_changing_seats())?;
         if leaving.contains_key(&self.me) && successor {
             self.resign();
             return None;
         }
-        let raft = (&self.raft.store().applied, self.raft.raft.prs());
-        match office.watch.review(now, self.me, raft, (tip, settings), is_alive)? {
+        match office.watch.review(now, self.me, &self.raft, (tip, settings), is_alive)? {
             Move::Metadata(amendment) => Some(amendment),
             Move::Raft(change) => {
-                _ = self.raft.propose_conf_change(encode(&Purpose::Seat(change)), change.to_raft());
+                self.raft.propose(Purpose::Seat(change), Bytes::new());
                 None
             }
         }
@@ -120,12 +117,10 @@ impl Council {
             admission.asking = true;
             return;
         }
-        let barrier = self.raft.raft.raft_log.last_index() + 1;
-        let Some(progress) = self.raft.raft.mut_prs().get_mut(raft_id(member)) else { return };
-        (progress.matched, progress.committed_index, progress.pending_snapshot) = (0, 0, 0);
-        progress.become_probe();
-        progress.next_idx = barrier;
-        if self.raft.propose(encode(&Purpose::Barrier), Vec::new()).is_ok() {
+        let barrier = self.raft.last().index + 1;
+        if self.raft.forget_acknowledged(member, barrier)
+            && self.raft.propose(Purpose::Barrier, Bytes::new())
+        {
             office.admissions.insert(member, Admission { nonce, barrier, asking: true });
         }
     }
@@ -138,7 +133,7 @@ impl Council {
     ) {
         let term = self.leading_term();
         if self.office.as_ref().map(|office| office.term) != term {
-            if let Some(old) = self.office.as_ref().filter(|old| old.term == self.raft.raft.term) {
+            if let Some(old) = self.office.as_ref().filter(|old| old.term == self.raft.term()) {
                 self.announce_resignation(old.term, effects);
             }
             let office = |term| Office {
@@ -154,12 +149,11 @@ impl Council {
             self.office = term.map(office);
         }
         let Some(office) = &mut self.office else { return };
-        let log = &self.raft.raft.raft_log;
-        if office.awaited.0 <= log.committed {
-            office.awaited = (log.last_index(), now);
+        if office.awaited.0 <= self.raft.committed_index() {
+            office.awaited = (self.raft.last().index, now);
         }
         // A learner that was spared would fall behind, queue again when it was next fed, and never vote.
-        for &member in &self.raft.store().applied.voters {
+        for &member in &self.raft.log().applied.voters {
             let queued = (SLOW_BACKLOG..u32::MAX).contains(&effects.backlog(Link::Out(member)));
             if !queued || around.relying.contains(&member) {
                 office.queued_since.remove(&member);
@@ -175,7 +169,7 @@ impl Council {
             office.spared.clear();
         }
         for (member, admission) in &mut office.admissions {
-            if admission.asking && admission.barrier <= self.raft.raft.raft_log.committed {
+            if admission.asking && admission.barrier <= self.raft.committed_index() {
                 admission.asking = false;
                 let barrier = Position { term: office.term, index: admission.barrier };
                 send(*member, Body::Admit { nonce: admission.nonce, barrier }, effects);
@@ -188,7 +182,7 @@ impl Council {
                 .spared
                 .retain(|_, left| left.checked_sub(1).map(|fewer| *left = fewer).is_some());
             for member in self.members().collect::<Vec<_>>() {
-                self.raft.report_snapshot(raft_id(member), SnapshotStatus::Failure);
+                self.raft.retry_snapshot(member);
             }
         }
     }

@@ -3,11 +3,10 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
-use raft::eraftpb::{self, HardState, Snapshot};
-use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 use serde::{Deserialize, Serialize};
 
-use super::wire::{Base, Entry, Position, Purpose, raft_id};
+use super::raft::raft_id;
+use super::wire::{Base, Entry, Position, Purpose};
 use crate::io::effects::Effects;
 use crate::node::flips::flipped;
 use crate::{Corruption, File, Halt, MS, Micros, Round, StationId, encode};
@@ -34,6 +33,14 @@ enum Record {
     Commit(u64),
 }
 
+/// What Raft must find again after a restart, besides the entries.
+#[derive(Clone, Copy, Default)]
+pub(super) struct HardState {
+    pub term: u64,
+    pub vote: u64,
+    pub commit: u64,
+}
+
 #[derive(Default)]
 pub(super) struct Log {
     /// What stands for the entries that have been dropped.
@@ -41,7 +48,7 @@ pub(super) struct Log {
     /// The same, for every entry that is committed and on our own disk too.
     pub applied: Base,
     entries: VecDeque<Entry>,
-    hard: HardState,
+    pub hard: HardState,
     /// When the last scrub was, and the entry that it reached.
     scrubbed: (Micros, usize),
 }
@@ -84,10 +91,10 @@ impl Log {
     /// Whether Raft would take it. The library panics on anything else.
     fn is_sound(&self) -> bool {
         let members: BTreeSet<_> = self.base.members().collect();
-        let round_params = || self.entries.iter().map(|entry| entry.position.term);
+        let terms = || self.entries.iter().map(|entry| entry.position.term);
         members.len() == self.base.members().count()
             && (members.is_empty() || !self.base.voters.is_empty())
-            && [self.base.position.term].into_iter().chain(round_params()).is_sorted()
+            && [self.base.position.term].into_iter().chain(terms()).is_sorted()
             && self.hard.commit <= self.last().index
             && self.hard.term.max(self.last().term).max(self.last().index) < MAX_POSITION
     }
@@ -149,15 +156,19 @@ impl Log {
 
     /// Takes in Raft's changes, and returns the records that must be durable before they are acted on.
     /// Any first few of the records make a valid log.
-    pub fn update(&mut self, hard: Option<&HardState>, entries: &[eraftpb::Entry]) -> Vec<Bytes> {
+    pub fn update(
+        &mut self,
+        hard: Option<HardState>,
+        entries: impl Iterator<Item = Entry>,
+    ) -> Vec<Bytes> {
         let (mut records, committed) = (Vec::new(), self.hard.commit);
         if let Some(hard) = hard {
             if (hard.term, hard.vote) != (self.hard.term, self.hard.vote) {
                 records.push(record(Record::Vote { term: hard.term, vote: hard.vote }));
             }
-            self.hard = hard.clone();
+            self.hard = hard;
         }
-        for entry in entries.iter().map(Entry::from_raft) {
+        for entry in entries {
             records.push(record(Record::Entry(entry.clone())));
             self.push(entry);
         }
@@ -224,56 +235,9 @@ impl Log {
 
     /// The whole log, to replace the file.
     pub fn records(&self) -> Vec<Bytes> {
-        let HardState { term, vote, commit, .. } = self.hard;
+        let HardState { term, vote, commit } = self.hard;
         let head = [Record::Base(self.base.clone()), Record::Vote { term, vote }];
         let entries = self.entries.iter().cloned().map(Record::Entry);
         head.into_iter().chain(entries).chain([Record::Commit(commit)]).map(record).collect()
-    }
-}
-
-impl Storage for Log {
-    fn initial_state(&self) -> raft::Result<RaftState> {
-        Ok(RaftState::new(self.hard.clone(), self.base.conf_state()))
-    }
-
-    fn entries(
-        &self,
-        low: u64,
-        high: u64,
-        max_size: impl Into<Option<u64>>,
-        _: GetEntriesContext,
-    ) -> raft::Result<Vec<eraftpb::Entry>> {
-        let (max_size, mut size, mut entries) =
-            (max_size.into().unwrap_or(u64::MAX), 0, Vec::new());
-        for index in low..high {
-            let entry = self.get(index).ok_or(StorageError::Compacted)?;
-            size += 32 + entry.data.len() as u64;
-            if size > max_size && !entries.is_empty() {
-                break;
-            }
-            entries.push(entry.to_raft());
-        }
-        Ok(entries)
-    }
-
-    fn term(&self, index: u64) -> raft::Result<u64> {
-        match self.get(index) {
-            Some(entry) => Ok(entry.position.term),
-            None if index == self.base.position.index => Ok(self.base.position.term),
-            None if index < self.base.position.index => Err(StorageError::Compacted.into()),
-            None => Err(StorageError::Unavailable.into()),
-        }
-    }
-
-    fn first_index(&self) -> raft::Result<u64> {
-        Ok(self.base.position.index + 1)
-    }
-
-    fn last_index(&self) -> raft::Result<u64> {
-        Ok(self.last().index)
-    }
-
-    fn snapshot(&self, _: u64, _: u64) -> raft::Result<Snapshot> {
-        Ok(self.applied.to_raft())
     }
 }

@@ -14,6 +14,8 @@
 //! | `handover` | when a leader makes way for another |
 //! | `seats` | who sits, and how a member is replaced |
 //! | `log`, `wire` | the log and the messages, in our own encoding |
+//! | `raft` | the library, which no other file names |
+//! | `sealer`, `table`, `participation` | on the leader: the next seal, from how the stations are doing |
 
 mod election;
 mod handover;
@@ -21,6 +23,7 @@ mod leading;
 mod log;
 mod outsider;
 pub(crate) mod participation;
+mod raft;
 mod rejoin;
 pub(crate) mod sealer;
 pub(crate) mod seats;
@@ -30,18 +33,17 @@ mod witnesses;
 mod writes;
 
 use bytes::Bytes;
-use raft::eraftpb::{self, MessageType};
-use raft::{Config, ProgressState, RawNode};
 
-use self::election::{ELECTION_TICKS, HEARTBEAT_TICKS, Timer};
+use self::election::Timer;
 use self::leading::Office;
 use self::log::Log;
 pub(crate) use self::log::founding_log;
 pub(crate) use self::outsider::Outsider;
+use self::raft::{Kind, Outgoing, Raft};
 use self::rejoin::{Inquiry, Rejoin};
 pub use self::wire::CouncilMessage;
 pub(crate) use self::wire::Progress;
-use self::wire::{Base, Body, Entry, Purpose, RaftMessage, raft_id, station_of};
+use self::wire::{Base, Body, Entry, Purpose, RaftMessage};
 use self::writes::Writes;
 use crate::io::effects::Effects;
 use crate::{Chain, Corruption, File, Halt, Link, Message, Micros, Round, StationId};
@@ -73,7 +75,7 @@ pub(crate) struct Circumstances<'a> {
 
 pub(crate) struct Council {
     me: StationId,
-    raft: RawNode<Log>,
+    raft: Raft,
     rejoin: Rejoin,
     nonce: u64,
     /// Whether this is the station's first start in the run, or it has just founded an epoch.
@@ -117,22 +119,9 @@ impl Council {
             Log::default()
         });
         let (delivered, round) = (log.base.position.index, log.base.round);
-        let config = Config {
-            id: raft_id(me),
-            applied: delivered,
-            election_tick: ELECTION_TICKS,
-            heartbeat_tick: HEARTBEAT_TICKS,
-            max_election_tick: usize::MAX,
-            max_size_per_msg: 16 << 10,
-            max_inflight_msgs: 64,
-            check_quorum: true,
-            pre_vote: true,
-            ..Config::default()
-        };
-        let logger = slog::Logger::root(slog::Discard, slog::o!());
         Council {
             me,
-            raft: RawNode::new(&config, log, &logger).expect("the settings and the log are valid"),
+            raft: Raft::new(me, log),
             rejoin: Rejoin::Asking(Inquiry::new(now, nonce)),
             nonce,
             is_new: false,
@@ -153,7 +142,7 @@ impl Council {
     }
 
     fn log(&self) -> &Log {
-        self.raft.store()
+        self.raft.log()
     }
 
     /// Raft's members, which may differ from the seats in the metadata for a while.
@@ -202,7 +191,7 @@ impl Council {
     }
 
     pub fn flip_bit(&mut self, bit: usize) -> Option<()> {
-        self.raft.mut_store().flip_bit(bit)
+        self.raft.log_mut().flip_bit(bit)
     }
 
     pub fn pop_committed(&mut self) {
@@ -230,8 +219,8 @@ impl Council {
         }
         match (message.0, &mut self.rejoin) {
             (Body::Rejoin { nonce, raise_to, committed }, _) => {
-                self.raise_term(raise_to);
-                self.learn_commit(committed);
+                self.raft.raise_term(raise_to);
+                self.raft.learn_commit(committed);
                 self.begin_admission(from, nonce);
                 send(from, Body::Standing { nonce, standing: self.standing() }, effects);
             }
@@ -241,14 +230,14 @@ impl Council {
                 inquiry.note(now, from, standing);
             }
             (Body::Admit { nonce, barrier }, Rejoin::Asking(inquiry)) if nonce == inquiry.nonce => {
-                self.raise_term(barrier.term);
+                self.raft.raise_term(barrier.term);
                 self.rejoin = Rejoin::Behind { floor: barrier, admitted: true, since: now };
             }
             (Body::Resigned { term }, _) => self.handle_resignation(now, from, term),
             // The council has gone on without entries that we know as committed. Raft cannot undo those.
             (Body::Raft(message), Rejoin::Behind { .. } | Rejoin::Done)
-                if message.term >= self.raft.raft.term
-                    && message.positions().any(|one| self.raft.store().is_contradicted_by(one)) =>
+                if message.term >= self.raft.term()
+                    && message.positions().any(|one| self.raft.log().is_contradicted_by(one)) =>
             {
                 self.restart_log(now, Base::default(), effects);
             }
@@ -259,25 +248,21 @@ impl Council {
 
     fn step(&mut self, from: StationId, message: RaftMessage) {
         let takes = match message.kind() {
-            Some(MessageType::MsgRequestVote | MessageType::MsgRequestPreVote) => {
-                self.rejoin.may_vote_for(message.log)
-            }
+            Some(Kind::Vote | Kind::PreVote) => self.rejoin.may_vote_for(message.log),
             // The resignation has overtaken it, and it would put off the election.
-            Some(MessageType::MsgAppend) if self.resigned_term == Some(message.term) => false,
-            Some(MessageType::MsgAppend) => {
+            Some(Kind::Append) if self.resigned_term == Some(message.term) => false,
+            Some(Kind::Append) => {
                 self.log().len() < MAX_ENTRIES && self.writes.has_room() && message.is_intact()
             }
             // It can only be from before our restart, and the library would panic.
-            Some(MessageType::MsgHeartbeat) => {
-                message.commit.index <= self.raft.raft.raft_log.last_index()
-            }
-            Some(MessageType::MsgHeartbeatResponse) => {
+            Some(Kind::Heartbeat) => message.commit.index <= self.raft.last().index,
+            Some(Kind::HeartbeatReply) => {
                 if let Some(office) = &mut self.office {
                     office.pace.note_receipt(from, message.log.index);
                 }
                 true
             }
-            Some(MessageType::MsgSnapshot) => {
+            Some(Kind::Snapshot) => {
                 // An earlier offer is kept, or we would chase a moving target.
                 if self.offered.as_ref().is_none_or(|(_, offered)| offered.term < message.term) {
                     self.offered = message.base.is_some().then_some((from, message));
@@ -286,9 +271,8 @@ impl Council {
             }
             kind => kind.is_some(),
         };
-        if let Some(stepped) = message.to_raft(from, self.me).filter(|_| takes) {
-            // Raft refuses messages from stations that it does not count as members. That is no fault.
-            _ = self.raft.step(stepped);
+        if takes {
+            self.raft.step(from, &message);
             self.follow_failed_successor(&message);
         }
     }
@@ -298,41 +282,38 @@ impl Council {
         let timeout = self.election_timeout(now, around);
         if self.awaited_checkpoint().is_some_and(|round| Some(round) <= around.durable)
             && !matches!(self.rejoin, Rejoin::Asking(_))
-            && let Some(message) =
-                self.offered.take().and_then(|(from, m)| m.to_raft(from, self.me))
+            && let Some((from, snapshot)) = self.offered.take()
         {
-            _ = self.raft.step(message);
+            self.raft.step(from, &snapshot);
         }
-        effects.require(self.raft.mut_store().scrub(now));
+        effects.require(self.raft.log_mut().scrub(now));
         self.advance_rejoin(now, around, timeout, effects);
         self.tick(now, around, timeout, effects);
         self.advance_writes(now, effects);
         self.advance_office(now, (around, timeout), effects);
         if let Some(durable) = around.durable.filter(|round| *round > self.retained.1 + 32) {
             self.retained = (self.retained.1, durable);
-            let index = self.delivered.min(self.raft.raft.raft_log.applied);
-            self.raft.mut_store().compact(index, self.retained.0);
+            let index = self.delivered.min(self.raft.applied_index());
+            self.raft.log_mut().compact(index, self.retained.0);
             self.log().rewrite(effects);
         }
     }
 
-    fn send_raft(&mut self, now: Micros, messages: Vec<eraftpb::Message>, effects: &mut Effects) {
-        for mut message in messages {
-            // The library leaves this field unused. It tells the leader what has arrived, synced or not.
-            if message.msg_type == MessageType::MsgHeartbeatResponse {
-                message.index = self.log().last().index;
-            }
-            let Some(to) = station_of(message.to) else { continue };
+    fn send_raft(&mut self, now: Micros, messages: Vec<Outgoing>, effects: &mut Effects) {
+        for outgoing in messages {
+            let Some(to) = outgoing.to() else { continue };
             // Heartbeats overtake appends, and each answer to one makes a probing leader send again.
-            let progress = self.raft.raft.prs().get(message.to);
-            let streaming =
-                progress.is_some_and(|progress| progress.state == ProgressState::Replicate);
-            let room = if streaming { 64 } else { 1 };
+            let is_streaming = self.raft.replication(to).is_some_and(|member| member.is_streaming);
+            let room = if is_streaming { 64 } else { 1 };
             let backlog = effects.backlog(Link::Out(to));
-            if message.msg_type == MessageType::MsgAppend && (backlog >= room || self.spares(to)) {
-                self.raft.report_unreachable(message.to);
+            if outgoing.kind() == Some(Kind::Append) && (backlog >= room || self.spares(to)) {
+                self.raft.note_unsent(to);
             } else {
-                let message = RaftMessage::from_raft(now, &message);
+                let mut message = outgoing.sent_at(now);
+                // Raft leaves this field unused. It tells the leader what has arrived, synced or not.
+                if outgoing.kind() == Some(Kind::HeartbeatReply) {
+                    message.log.index = self.log().last().index;
+                }
                 if !message.is_intact() {
                     effects.halt(Halt::Corrupt(Corruption::Proposal));
                 }

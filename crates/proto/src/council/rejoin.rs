@@ -18,9 +18,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use raft::StateRole;
-
-use super::election::ELECTION_TICKS;
 use super::log::{FOUNDING, fresh_log};
 use super::wire::{Base, Body, Position, Progress, Standing};
 use super::witnesses::Witnesses;
@@ -221,15 +218,13 @@ impl Rejoin {
 
 impl Council {
     pub(super) fn standing(&self) -> Standing {
-        let raft = &self.raft.raft;
-        let last = Position { term: raft.raft_log.last_term(), index: raft.raft_log.last_index() };
-        let led = raft.leader_id != 0 && raft.election_elapsed < ELECTION_TICKS;
+        let (last, led) = (self.raft.last(), self.raft.is_led());
         let voters = (self.log().applied.position, self.log().applied.voters.clone());
         let (logged, sealed) = (self.log().round_at(last.index), self.sealed);
         let (last, proposed) =
             (Some(last).filter(|last| last.index > 0), self.log().proposed_voters());
         Standing {
-            term: raft.term,
+            term: self.raft.term(),
             last,
             led,
             voters,
@@ -258,7 +253,7 @@ impl Council {
 
     /// Starts again as after a restart, with a log that has nothing but `base`.
     pub(super) fn restart_log(&mut self, now: Micros, base: Base, effects: &mut Effects) {
-        let records = fresh_log(base, self.raft.raft.term, self.me);
+        let records = fresh_log(base, self.raft.term(), self.me);
         effects.replace(File::Council, records.clone());
         let leaderless_since = self.timer.leaderless_since;
         *self = Council::new(now, self.me, self.nonce.wrapping_add(1), &records, effects);
@@ -290,32 +285,6 @@ impl Council {
         }
     }
 
-    /// Enters `term` as if we had already voted in it, as we may have.
-    pub(super) fn raise_term(&mut self, term: u64) {
-        let raft = &mut self.raft.raft;
-        if term > raft.term {
-            raft.become_follower(term, 0);
-        }
-        if term == raft.term && raft.vote == 0 {
-            raft.vote = raft.id;
-        }
-    }
-
-    /// Takes a member's word that an entry of our log is committed. If that entry removed the member,
-    /// it will never vote again, and without knowing so we would go on counting it among the voters.
-    pub(super) fn learn_commit(&mut self, entry: Position) {
-        let raft = &mut self.raft.raft;
-        let may_learn =
-            raft.state != StateRole::Leader && entry.index <= raft.raft_log.last_index();
-        // A candidate must not have its voters changed in the middle of a count.
-        if may_learn
-            && raft.raft_log.maybe_commit(entry.index, entry.term)
-            && raft.state != StateRole::Follower
-        {
-            raft.become_follower(raft.term, 0);
-        }
-    }
-
     pub(super) fn advance_rejoin(
         &mut self,
         now: Micros,
@@ -324,7 +293,7 @@ impl Council {
         effects: &mut Effects,
     ) {
         if let Rejoin::Asking(Inquiry { raise_to, .. }) = self.rejoin {
-            self.raise_term(raise_to);
+            self.raft.raise_term(raise_to);
         }
         let standing = self.standing();
         // A leader's log has every seal, unless it has been deposed, or the council has forgotten some.
@@ -332,8 +301,7 @@ impl Council {
             self.resign();
             self.ask_again(now);
         }
-        let log = &self.raft.raft.raft_log;
-        let synced = Position { term: log.term(log.persisted).unwrap_or(0), index: log.persisted };
+        let synced = self.raft.synced();
         match &mut self.rejoin {
             Rejoin::Asking(_) => self.inquire(now, around, standing, timeout, effects),
             Rejoin::Behind { floor, .. } if standing.last.is_some() && synced >= *floor => {

@@ -6,9 +6,8 @@
 
 use std::collections::BTreeMap;
 
-use raft::ProgressTracker;
-
-use super::wire::{Base, SeatChange, raft_id};
+use super::raft::Raft;
+use super::wire::{Base, SeatChange};
 use crate::{Amendment, Chain, Micros, Roster, SECOND, Settings, StationId};
 
 /// How long a member may be away before it is replaced. Most restarts take less.
@@ -103,14 +102,14 @@ impl Watch {
         &mut self,
         now: Micros,
         me: StationId,
-        (members, progress): (&Base, &ProgressTracker),
+        raft: &Raft,
         (tip, settings): (&Chain, &Settings),
         is_alive: &impl Fn(StationId) -> bool,
     ) -> Option<Move> {
-        let seats = &tip.metadata().council;
+        let (seats, members) = (&tip.metadata().council, &raft.log().applied);
         self.seats.retain(|id, _| seats.contains(id));
         for &id in seats {
-            let matched = progress.get(raft_id(id)).map_or(0, |progress| progress.matched);
+            let matched = raft.replication(id).map_or(0, |progress| progress.matched);
             let seat =
                 self.seats.entry(id).or_insert(Seat { heard_at: None, matched: 0, well_at: now });
             // A voter that answers but stores nothing is of no use. A learner may have much to fetch.

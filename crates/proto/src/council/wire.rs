@@ -1,15 +1,11 @@
 //! The council's messages and log entries in our own encoding.
-//!
-//! The Raft library's types are Protocol Buffers, whose parser is kept away from the network and the
-//! disk: only bytes made here ever reach it.
 
 use bytes::Bytes;
-use protobuf::{Message as _, ProtobufEnum as _};
-use raft::eraftpb::{self, ConfChange, ConfChangeType, ConfState, EntryType, MessageType};
 use serde::{Deserialize, Serialize};
 
+use super::raft::Kind;
 use crate::state::replay::Proposal;
-use crate::{Micros, Round, StationId, encode};
+use crate::{Micros, Round, StationId};
 
 /// A message between members of the council.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -112,31 +108,28 @@ pub(super) struct Base {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct RaftMessage {
-    kind: i32,
+    /// The library's number for its [`Kind`].
+    pub kind: i32,
     pub term: u64,
     pub log: Position,
     pub commit: Position,
-    reject: bool,
-    reject_hint: u64,
-    entries: Vec<Entry>,
+    pub reject: bool,
+    pub reject_hint: u64,
+    pub entries: Vec<Entry>,
     pub base: Option<Base>,
     /// The sender's clock, on a message with one seal. From it the member learns how fast its link is.
     pub sent_at: Option<Micros>,
 }
 
-/// Raft keeps zero for nobody.
-pub(super) fn raft_id(station: StationId) -> u64 {
-    u64::from(station.0) + 1
-}
-
-pub(super) fn station_of(raft_id: u64) -> Option<StationId> {
-    Some(StationId(u32::try_from(raft_id.checked_sub(1)?).ok()?))
-}
-
 impl RaftMessage {
+    /// Whether no bit has flipped in the proposals that it carries.
+    pub fn is_intact(&self) -> bool {
+        self.entries.iter().all(Entry::is_intact)
+    }
+
     /// The places that a leader's message says are in its log.
     pub fn positions(&self) -> impl Iterator<Item = Position> {
-        let previous = (self.kind() == Some(MessageType::MsgAppend)).then_some(self.log);
+        let previous = (self.kind() == Some(Kind::Append)).then_some(self.log);
         let entries = self.entries.iter().map(|entry| entry.position);
         previous.into_iter().chain(entries).chain(self.base.as_ref().map(|base| base.position))
     }
@@ -145,12 +138,8 @@ impl RaftMessage {
 impl CouncilMessage {
     /// Whether the sender leads, or asks to.
     pub(crate) fn claims_the_lead(&self) -> bool {
-        use MessageType::*;
         let Body::Raft(message) = &self.0 else { return false };
-        matches!(
-            message.kind(),
-            Some(MsgAppend | MsgHeartbeat | MsgRequestPreVote | MsgRequestVote)
-        )
+        matches!(message.kind(), Some(Kind::Append | Kind::Heartbeat | Kind::PreVote | Kind::Vote))
     }
 
     /// If it carries one seal: when it was sent, and its size in bytes.
@@ -162,51 +151,13 @@ impl CouncilMessage {
 
     /// Appends stay in order with each other, whether or not they carry entries.
     pub(crate) fn is_bulk(&self) -> bool {
-        matches!(&self.0, Body::Raft(message) if message.kind() == Some(MessageType::MsgAppend))
-    }
-}
-
-impl SeatChange {
-    pub fn to_raft(self) -> ConfChange {
-        let (change_type, station) = match self {
-            SeatChange::Invite(station) => (ConfChangeType::AddLearnerNode, station),
-            SeatChange::Promote(station) => (ConfChangeType::AddNode, station),
-            SeatChange::Remove(station) => (ConfChangeType::RemoveNode, station),
-        };
-        ConfChange { change_type, node_id: raft_id(station), ..ConfChange::default() }
-    }
-}
-
-impl Purpose {
-    pub fn of(entry: &eraftpb::Entry) -> Purpose {
-        // The entry with which a leader opens its term has no context.
-        postcard::from_bytes(&entry.context).unwrap_or(Purpose::Barrier)
+        matches!(&self.0, Body::Raft(message) if message.kind() == Some(Kind::Append))
     }
 }
 
 impl Entry {
     pub fn is_intact(&self) -> bool {
         !matches!(self.purpose, Purpose::Seal(_)) || Proposal::is_intact(&self.data)
-    }
-
-    pub fn from_raft(entry: &eraftpb::Entry) -> Entry {
-        let purpose = Purpose::of(entry);
-        let data =
-            if matches!(purpose, Purpose::Seal(_)) { entry.data.clone() } else { Bytes::new() };
-        Entry { position: Position { term: entry.term, index: entry.index }, purpose, data }
-    }
-
-    pub fn to_raft(&self) -> eraftpb::Entry {
-        let (entry_type, data) = match self.purpose {
-            Purpose::Seat(change) => {
-                let data = change.to_raft().write_to_bytes().unwrap_or_default();
-                (EntryType::EntryConfChange, data.into())
-            }
-            _ => (EntryType::EntryNormal, self.data.clone()),
-        };
-        let Position { term, index } = self.position;
-        let context = encode(&self.purpose).into();
-        eraftpb::Entry { entry_type, term, index, data, context, ..eraftpb::Entry::default() }
     }
 }
 
@@ -233,75 +184,5 @@ impl Base {
 
     pub fn members(&self) -> impl Iterator<Item = StationId> {
         self.voters.iter().chain(&self.learners).copied()
-    }
-
-    pub fn conf_state(&self) -> ConfState {
-        let ids =
-            |stations: &[StationId]| stations.iter().copied().map(raft_id).collect::<Vec<_>>();
-        ConfState::from((ids(&self.voters), ids(&self.learners)))
-    }
-
-    pub fn to_raft(&self) -> eraftpb::Snapshot {
-        let mut snapshot = eraftpb::Snapshot { data: encode(self).into(), ..Default::default() };
-        let metadata = snapshot.mut_metadata();
-        (metadata.term, metadata.index) = (self.position.term, self.position.index);
-        metadata.set_conf_state(self.conf_state());
-        snapshot
-    }
-
-    pub fn from_raft(snapshot: &eraftpb::Snapshot) -> Option<Base> {
-        postcard::from_bytes(&snapshot.data).ok()
-    }
-}
-
-impl RaftMessage {
-    /// The kinds that members send each other. The library has others, for local use.
-    pub fn kind(&self) -> Option<MessageType> {
-        use MessageType::*;
-        MessageType::from_i32(self.kind).filter(|kind| {
-            matches!(
-                kind,
-                MsgAppend | MsgAppendResponse | MsgHeartbeat | MsgHeartbeatResponse | MsgSnapshot
-            ) || matches!(kind, MsgRequestPreVote | MsgRequestPreVoteResponse)
-                || matches!(kind, MsgRequestVote | MsgRequestVoteResponse)
-        })
-    }
-
-    /// Whether no bit has flipped in the proposals that it carries.
-    pub fn is_intact(&self) -> bool {
-        self.entries.iter().all(Entry::is_intact)
-    }
-
-    pub fn from_raft(now: Micros, message: &eraftpb::Message) -> RaftMessage {
-        RaftMessage {
-            kind: message.msg_type.value(),
-            term: message.term,
-            log: Position { term: message.log_term, index: message.index },
-            commit: Position { term: message.commit_term, index: message.commit },
-            reject: message.reject,
-            reject_hint: message.reject_hint,
-            entries: message.entries.iter().map(Entry::from_raft).collect(),
-            base: message.snapshot.as_ref().and_then(Base::from_raft),
-            sent_at: matches!(message.entries.as_slice(), [one] if !one.data.is_empty())
-                .then_some(now),
-        }
-    }
-
-    pub fn to_raft(&self, from: StationId, to: StationId) -> Option<eraftpb::Message> {
-        Some(eraftpb::Message {
-            msg_type: self.kind()?,
-            from: raft_id(from),
-            to: raft_id(to),
-            term: self.term,
-            log_term: self.log.term,
-            index: self.log.index,
-            commit_term: self.commit.term,
-            commit: self.commit.index,
-            reject: self.reject,
-            reject_hint: self.reject_hint,
-            entries: self.entries.iter().map(Entry::to_raft).collect(),
-            snapshot: self.base.as_ref().map(Base::to_raft).into(),
-            ..eraftpb::Message::default()
-        })
     }
 }

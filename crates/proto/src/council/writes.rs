@@ -2,10 +2,8 @@
 
 use std::collections::VecDeque;
 
-use raft::eraftpb::{self, MessageType};
-
 use super::Council;
-use super::wire::{Base, Entry, Purpose};
+use super::raft::{Batch, Outgoing};
 use crate::io::effects::Effects;
 use crate::pacing::schedule::Recent;
 use crate::{File, Micros, SECOND, Ticket};
@@ -20,7 +18,7 @@ struct Unsynced {
     ticket: Option<Ticket>,
     since: Micros,
     number: u64,
-    messages: Vec<eraftpb::Message>,
+    messages: Vec<Outgoing>,
 }
 
 pub(super) struct Writes {
@@ -70,9 +68,8 @@ impl Council {
     fn time_the_disk(&mut self, now: Micros, effects: &mut Effects) {
         let Writes { unsynced, latest_sync, sync_timed_at, .. } = &mut self.writes;
         let is_stale = *latest_sync > SECOND / 4 && now - *sync_timed_at > SECOND;
-        if is_stale && unsynced.is_empty() && self.raft.raft.leader_id == 0 {
-            let ticket =
-                Some(effects.append(File::Council, vec![self.raft.store().commit_record()]));
+        if is_stale && unsynced.is_empty() && self.raft.leader().is_none() {
+            let ticket = Some(effects.append(File::Council, vec![self.raft.log().commit_record()]));
             unsynced.push_back(Unsynced { ticket, since: now, number: 0, messages: Vec::new() });
         }
     }
@@ -80,9 +77,9 @@ impl Council {
     /// Hands Raft's work to the disk, and sends what the disk no longer holds up.
     pub(super) fn advance_writes(&mut self, now: Micros, effects: &mut Effects) {
         self.time_the_disk(now, effects);
-        while self.finish_synced(now, effects) || self.raft.has_ready() {
-            if self.raft.has_ready() {
-                self.take_ready(now, effects);
+        while self.finish_synced(now, effects) || self.raft.has_batch() {
+            if self.raft.has_batch() {
+                self.write_batch(now, effects);
             }
         }
     }
@@ -90,47 +87,27 @@ impl Council {
     /// Whether this member should leave the lead to another. Seals commit without the leader's disk, so
     /// a leader goes only when the others are far ahead of it. When all are slow, it stays.
     pub(super) fn disk_is_stuck(&self, now: Micros, timeout: Micros) -> bool {
-        let log = &self.raft.raft.raft_log;
         match self.leading_term() {
-            Some(_) => log.committed > log.persisted + MAX_DISK_LAG,
+            Some(_) => self.raft.committed_index() > self.raft.synced().index + MAX_DISK_LAG,
             None => {
                 self.writes.unsynced.front().is_some_and(|batch| now - batch.since > 8 * timeout)
             }
         }
     }
 
-    fn take_ready(&mut self, now: Micros, effects: &mut Effects) {
-        let mut ready = self.raft.ready();
-        let log = self.raft.mut_store();
-        let restored = Base::from_raft(ready.snapshot()).map(|base| log.restore(base)).is_some();
-        let records = log.update(ready.hs(), ready.entries());
+    fn write_batch(&mut self, now: Micros, effects: &mut Effects) {
+        let Batch { number, restored, records, sendable, held: messages } = self.raft.take_batch();
+        let log = self.raft.log();
         let ticket = if restored {
             self.delivered = log.base.position.index;
             Some(effects.replace(File::Council, log.records()))
         } else {
             (!records.is_empty()).then(|| effects.append(File::Council, records))
         };
-        for entry in ready.take_committed_entries().iter().map(Entry::from_raft) {
-            self.raft.mut_store().applied.pass(&entry);
-            if let Purpose::Seat(change) = entry.purpose {
-                _ = self.raft.apply_conf_change(&change.to_raft());
-            }
-        }
-        // An answer to a heartbeat promises nothing, so a slow disk need not make us look dead.
-        let is_prompt = |m: &eraftpb::Message| m.msg_type == MessageType::MsgHeartbeatResponse;
-        let (prompt, messages): (Vec<_>, _) =
-            ready.take_persisted_messages().into_iter().partition(is_prompt);
-        let sendable = [ready.take_messages(), prompt].concat();
         match self.writes.unsynced.back_mut() {
-            Some(last) if ticket.is_none() && messages.is_empty() => last.number = ready.number(),
-            _ => self.writes.unsynced.push_back(Unsynced {
-                ticket,
-                since: now,
-                number: ready.number(),
-                messages,
-            }),
+            Some(last) if ticket.is_none() && messages.is_empty() => last.number = number,
+            _ => self.writes.unsynced.push_back(Unsynced { ticket, since: now, number, messages }),
         }
-        self.raft.advance_append_async(ready);
         // A leader can inherit its own removal. The library would let it lead on, and then panic.
         if self.leading_term().is_some() && !self.may_lead() {
             self.resign();
@@ -142,13 +119,10 @@ impl Council {
     fn finish_synced(&mut self, now: Micros, effects: &mut Effects) -> bool {
         let synced = self.writes.unsynced.iter().take_while(|batch| batch.ticket.is_none()).count();
         for batch in self.writes.unsynced.drain(..synced).collect::<Vec<_>>() {
-            self.raft.on_persist_ready(batch.number);
+            self.raft.note_synced(batch.number);
             self.send_raft(now, batch.messages, effects);
         }
-        let log = &self.raft.raft.raft_log;
-        self.raft.advance_apply_to(
-            self.log().applied.position.index.min(log.persisted).max(log.applied),
-        );
+        self.raft.apply_synced();
         synced > 0
     }
 }

@@ -15,8 +15,9 @@ applied. The simulator never saw this, because it let only one member at a time 
 - **Apply at once, and let go later.** This is what we chose. It is the *stability* of group communication: a sender keeps
   a message until it knows that enough others have it. [protocol.md](../docs/protocol.md#stable-seals) has the rules.
 
-Receipts could have waited for stability too. They do not, because that would add seconds to each one for the sake of a rare
-disaster. The price is that an update can get a second receipt.
+At first receipts did not wait for stability, since that adds seconds to each one for the sake of a rare disaster. But then an
+update could be reported as applied, and be lost after all with its origin's disk. Nothing waits for a receipt, so those
+seconds cost no accuracy, and receipts now wait. Delivery is still timed to the seal's application.
 
 ## What we had wrong at first
 

@@ -21,6 +21,7 @@ class UpdateId(NamedTuple):
 class Receipt:
     """News of one of this station's updates: first that it was accepted, then its verdict.
 
+    A verdict is final. It comes once most trusted stations have its round on disk.
     "sealed" stands for a verdict that the station skipped over while it caught up.
     """
 

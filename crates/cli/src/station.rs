@@ -171,6 +171,9 @@ fn conclude(
     if let waiting @ 1.. = status.node.waiting {
         println!("The run closed before {waiting} of this station's updates could be sealed.");
     }
+    if let unstable @ 1.. = status.node.unstable {
+        println!("The model has {unstable} of this station's updates that got no receipt in time.");
+    }
     println!("The run has closed. Its final model is in {}", model.display());
     Ok(())
 }

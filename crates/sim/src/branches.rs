@@ -25,6 +25,8 @@ pub(crate) struct Branches {
     pub pristine: BTreeSet<StationId>,
     /// How often the record has changed from one branch to another.
     pub switches: u32,
+    /// The newest round that any seal has called stable.
+    pub stable: Round,
     abandoned: BTreeMap<Digest, Sealed>,
     /// The seal that each epoch's first one stands for.
     aliases: BTreeMap<Digest, Digest>,
@@ -106,9 +108,7 @@ impl Record {
         if !self.branches.may_abandon {
             return fork(format!("round {first} has two seals"));
         }
-        if self.branches.is_unjudged
-            || self.seals.last().is_some_and(|last| last.seal.stable < first)
-        {
+        if self.branches.is_unjudged || self.branches.stable < first {
             return Ok(());
         }
         if self.was_lost(first) {

@@ -51,6 +51,8 @@ impl Transcript {
             Event::Leading(leads) => self.add((14, leads)),
             Event::Halted(_) => self.add(15),
             Event::Rejected { peer, .. } => self.add((16, peer)),
+            Event::Sealed { id, round } => self.add((17, id, round)),
+            Event::Abandoned { stable } => self.add((18, stable)),
         }
     }
 }

@@ -138,6 +138,7 @@ fn write_event(f: &mut fmt::Formatter, event: &Event) -> fmt::Result {
         Event::Accepted(update) => write!(f, "Accepted {} base {}", update.id, update.base),
         Event::Recovered(update) => write!(f, "Recovered {}", update.id),
         Event::Offered { round, manifest, .. } => write!(f, "Offered {round} {}", list(manifest)),
+        Event::Sealed { id, round } => write!(f, "Sealed {id} {round:?}"),
         Event::Settled { id, outcome, .. } => write!(f, "Settled {id} {outcome:?}"),
         Event::Heard { from, round, manifest, .. } => {
             write!(f, "Heard {round} from {from} {}", list(manifest))
@@ -145,6 +146,7 @@ fn write_event(f: &mut fmt::Formatter, event: &Event) -> fmt::Result {
         Event::Applied { seal, manifest, .. } => {
             let Round(horizon) = seal.horizon;
             write!(f, "Applied {} by {} horizon {horizon} ", seal.round, seal.signer)?;
+            write!(f, "term {} stable {} ", seal.term, seal.stable)?;
             write!(f, "period {} {} {:?}", seal.period_us, list(manifest), seal.amendments)
         }
         other => write!(f, "{other:?}"),

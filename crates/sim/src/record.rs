@@ -198,6 +198,7 @@ impl Record {
     fn enter_seal(&mut self, sealed: Sealed) -> Checked {
         self.end_at(Round(sealed.seal.round.0 - 1), sealed.seal.previous)?;
         self.follow(&sealed);
+        self.branches.stable = self.branches.stable.max(sealed.seal.stable);
         for amendment in &sealed.seal.amendments {
             match amendment {
                 Amendment::Close { undrained } => {

@@ -26,7 +26,7 @@ const MAX_RECEIPTS: usize = 1 << 16;
 pub enum Receipt {
     /// It is durable.
     Accepted(UpdateId),
-    /// It has been sealed.
+    /// It is in a stable seal, so its verdict is final.
     Settled {
         /// The update.
         id: UpdateId,

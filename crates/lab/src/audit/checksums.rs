@@ -42,7 +42,8 @@ pub fn check(evidence: &Evidence) -> Check {
 fn compare(evidence: &Evidence, seal: &Applied, offers: &[&Offer]) -> Result<(), String> {
     let mut unexplained: BTreeSet<&Entry> = seal.manifest.iter().collect();
     let mut total = 0u32;
-    for offer in offers {
+    // An origin offers to a round again if its first seal is abandoned.
+    for offer in offers.iter().rev() {
         if !offer.manifest.iter().all(|entry| unexplained.contains(entry)) {
             continue;
         }

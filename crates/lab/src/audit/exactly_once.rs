@@ -25,6 +25,7 @@ pub struct Updates {
 pub fn check(evidence: &Evidence) -> (Updates, Check) {
     let mut check = Check::new("exactly_once", "no accepted update is lost or applied twice");
     let mut duplicated = check_chain(evidence, &mut check);
+    check_abandoned(evidence, &mut check);
     for (station, record) in evidence.records.stations.iter().enumerate() {
         for round in repeated_rounds(station, record, evidence.fragments, &mut check) {
             let manifest = evidence.records.chain.get(&round).map(|sealed| &sealed.seal.manifest);
@@ -69,6 +70,27 @@ fn went_with_disk(evidence: &Evidence, id: UpdateId, update: &Acceptance) -> boo
             && span.contains(&update.at_us)
             && update.last_held_us < span.end
     })
+}
+
+/// Checks that seals were abandoned only after more disks were lost than the council bears by itself,
+/// and that none of them was stable.
+fn check_abandoned(evidence: &Evidence, check: &mut Check) {
+    let Evidence { records, seen, .. } = evidence;
+    let lost: usize = seen.episodes.iter().map(|episode| episode.erased_us.len()).sum();
+    let borne = usize::from(evidence.roster.relays().take(3).count() == 3);
+    for seal in &records.abandoned {
+        let round = seal.round;
+        // No seal from before the term that replaced it may have called that round stable.
+        let replaced_in = records.chain.range(..=round).next_back().map(|(_, new)| new.seal.term);
+        let all = records.seals().chain(records.abandoned.iter().map(|seal| &**seal));
+        if all.filter(|one| Some(one.term) < replaced_in).any(|one| one.stable >= round) {
+            check.fail(format_args!("round {round} was stable, and has been sealed again"));
+        } else if lost <= borne {
+            check.fail(format_args!("round {round} was sealed again, with {lost} disks lost"));
+        }
+    }
+    let count = records.abandoned.len();
+    check.note = (count > 0).then(|| format!("{count} seals were abandoned"));
 }
 
 /// Checks that the rounds have no gap, and name only real updates. Gives those that they name twice.

@@ -1,9 +1,11 @@
 //! The stations' records, boiled down to what the checkers compare.
 //!
 //! Every station records every verdict, which is billions of them in a large run. So each seal is
-//! kept once, and each station's copy is compared with it as it is read.
+//! kept once, and each station's copy is compared with it as it is read. Seals that the run abandoned
+//! are set apart, and deliver nothing.
 
-use std::collections::{BTreeMap, HashMap};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::{Arc, PoisonError, RwLock};
 
 use anyhow::Result;
@@ -74,38 +76,72 @@ pub struct Sealed {
 pub struct Records {
     pub stations: Vec<Record>,
     pub chain: BTreeMap<Round, Sealed>,
+    /// The seals that some station applied, and whose place those of a later term then took.
+    pub abandoned: Vec<Arc<Applied>>,
     /// The first round to name each update, and its verdict there.
     pub verdicts: HashMap<UpdateId, (Round, Verdict)>,
 }
 
-type Seals = RwLock<BTreeMap<Round, Arc<Applied>>>;
+/// Seals by round and term.
+#[derive(Default)]
+struct Seals {
+    all: RwLock<BTreeMap<(Round, u64), Arc<Applied>>>,
+    abandoned: BTreeSet<(Round, u64)>,
+}
+
+impl Seals {
+    /// A history's round parameters never go back, so a seal is abandoned if a later term has its round or an
+    /// earlier one.
+    fn find_abandoned(&mut self) {
+        let all = self.all.get_mut().unwrap_or_else(PoisonError::into_inner);
+        let (mut keys, mut latest): (Vec<_>, _) = (all.keys().copied().collect(), 0);
+        keys.sort_by_key(|&(round, term)| (round, Reverse(term)));
+        keys.retain(|&(_, term)| {
+            latest = latest.max(term);
+            term < latest
+        });
+        self.abandoned = keys.into_iter().collect();
+    }
+
+    fn has_abandoned(&self, round: Round) -> bool {
+        self.abandoned.range((round, 0)..=(round, u64::MAX)).next().is_some()
+    }
+}
 
 impl Records {
     pub fn read<Lines: Iterator<Item = Result<Line>>>(
         stations: usize,
         open: impl Fn(usize) -> Result<Lines> + Sync,
     ) -> Result<Records> {
-        let seals = Seals::default();
-        let read_one = |station| {
-            let mut record = Record::default();
-            for line in open(station)? {
-                record.take(line?, &seals);
-            }
-            Ok(record)
+        let read_all = |seals: &Seals| -> Result<Vec<Record>> {
+            let read_one = |station| {
+                let mut record = Record::default();
+                for line in open(station)? {
+                    record.take(line?, seals);
+                }
+                Ok(record)
+            };
+            (0..stations).into_par_iter().map(read_one).collect()
         };
-        let stations: Vec<Record> =
-            (0..stations).into_par_iter().map(read_one).collect::<Result<_>>()?;
-        let date = |(round, seal)| {
+        let mut seals = Seals::default();
+        let mut stations = read_all(&seals)?;
+        // Only all the records together show which seals were abandoned.
+        seals.find_abandoned();
+        if !seals.abandoned.is_empty() {
+            stations = read_all(&seals)?;
+        }
+        let date = |((round, _), seal)| {
             let at_us = stations.iter().map(|record| record.reached_us(round)).min();
             (round, Sealed { seal, at_us: at_us.unwrap_or(NEVER) })
         };
-        let seals = seals.into_inner().unwrap_or_else(PoisonError::into_inner);
-        let chain: BTreeMap<_, _> = seals.into_iter().map(date).collect();
+        let mut all = seals.all.into_inner().unwrap_or_else(PoisonError::into_inner);
+        let abandoned = seals.abandoned.iter().filter_map(|key| all.remove(key)).collect();
+        let chain: BTreeMap<_, _> = all.into_iter().map(date).collect();
         let mut verdicts = HashMap::new();
         for (round, sealed) in chain.iter().rev() {
             verdicts.extend(sealed.seal.manifest.iter().map(|e| (e.id, (*round, e.verdict))));
         }
-        Ok(Records { stations, chain, verdicts })
+        Ok(Records { stations, chain, abandoned, verdicts })
     }
 
     /// What the update's origin recorded when it accepted it.
@@ -141,17 +177,30 @@ impl Record {
                 self.settled.extend(outcome.map(|(round, verdict)| (id, round, verdict)));
             }
             Fact::Applied(seal) => {
-                self.reach(Progress::Applied(seal.round), seal.round, at_us);
+                self.progress.push(Progress::Applied(seal.round));
+                if !seals.abandoned.contains(&(seal.round, seal.term)) {
+                    self.reach(seal.round, at_us);
+                }
                 self.compare(*seal, seals);
             }
-            Fact::Restored { round, .. } => self.reach(Progress::Restored(round), round, at_us),
+            Fact::Restored { round, .. } => {
+                self.progress.push(Progress::Restored(round));
+                // The line does not say of which history the metadata is. The next seal will.
+                if !seals.has_abandoned(round) {
+                    self.reach(round, at_us);
+                }
+            }
             Fact::Stepped { round, moved } => self.progress.push(Progress::Stepped(round, moved)),
             Fact::Parent { reason, .. } => *self.parent_changes.entry(reason).or_default() += 1,
             Fact::Rejected { peer, count, .. } => {
                 *self.rejected.entry(peer.0).or_default() += u64::from(count);
             }
             Fact::Trouble(trouble) => self.troubles.push(trouble),
-            Fact::Heard { .. } | Fact::Leading(_) | Fact::Stop | Fact::Continued { .. } => {}
+            Fact::Abandoned { .. }
+            | Fact::Heard { .. }
+            | Fact::Leading(_)
+            | Fact::Stop
+            | Fact::Continued { .. } => {}
         }
     }
 
@@ -172,17 +221,17 @@ impl Record {
         self.accepted.entry(id).or_insert(first).last_held_us = at_us;
     }
 
-    fn reach(&mut self, how: Progress, round: Round, at_us: u64) {
-        self.progress.push(how);
+    fn reach(&mut self, round: Round, at_us: u64) {
         self.reached_us.resize(self.reached_us.len().max(round.0 as usize + 1), at_us);
     }
 
     fn compare(&mut self, seal: Applied, seals: &Seals) {
         let (round, ours) = (seal.round, Arc::new(Applied { sum_bytes: None, ..seal }));
-        let known = seals.read().unwrap_or_else(PoisonError::into_inner).get(&round).cloned();
+        let key = (round, ours.term);
+        let known = seals.all.read().unwrap_or_else(PoisonError::into_inner).get(&key).cloned();
         let theirs = known.unwrap_or_else(|| {
-            let mut seals = seals.write().unwrap_or_else(PoisonError::into_inner);
-            seals.entry(round).or_insert_with(|| ours.clone()).clone()
+            let mut seals = seals.all.write().unwrap_or_else(PoisonError::into_inner);
+            seals.entry(key).or_insert_with(|| ours.clone()).clone()
         });
         if ours != theirs {
             self.disputed.push(round);

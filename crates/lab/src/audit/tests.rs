@@ -60,6 +60,8 @@ fn seal(round: u64) -> Applied {
         checksum: 15,
         state: Digest::default(),
         seal: Digest::default(),
+        term: 1,
+        stable: Round(round.saturating_sub(20)),
         elapsed_ms: 100 * round,
         period_us: 100_000,
         signer: StationId(0),
@@ -239,6 +241,43 @@ fn skipped_forked_and_invented_rounds_are_caught() {
         lie(&mut run);
         assert_eq!(run.broken(), ["exactly_once"]);
     }
+}
+
+/// Station 2 alone applies a first seal for round 99, at once. A later term then seals it again.
+fn run_with_an_abandoned_seal(stable: u64, disks_lost: usize) -> Run {
+    let mut run = sound_run();
+    (99..=ROUNDS as usize).for_each(|round| run.reseal(round, |seal| seal.term = 2));
+    let at_us = run.lines[2][4 * 98].at_us;
+    let first = Applied { manifest: vec![full(id(2, 99))], stable: Round(stable), ..seal(99) };
+    let back = Fact::Restored { round: Round(98), from: None };
+    let lines = [Fact::Applied(Box::new(first)), back].map(|fact| Line { at_us, fact });
+    run.lines[2].splice(4 * 98 + 2..4 * 98 + 2, lines);
+    run.strike(Kind::Rollback, 0, 20, 21).erased_us = vec![(0, 0..1); disks_lost];
+    run
+}
+
+#[test]
+fn an_abandoned_seal_delivers_nothing_and_is_no_fork() {
+    let run = run_with_an_abandoned_seal(90, 2);
+    let audit = run.audit();
+    assert!(audit.passed(), "{:#?}", audit.checks);
+    assert_eq!(audit.updates, Updates { accepted: 900, applied: 900, ..Updates::default() });
+    let records = Records::read(STATIONS, |s| Ok(run.lines[s].iter().cloned().map(Ok))).unwrap();
+    assert_eq!(records.stations[2].reached_us(Round(99)), GO_US + 9_950 * MS);
+}
+
+#[test]
+fn a_seal_may_not_be_abandoned_if_it_was_stable_or_the_disks_were_kept() {
+    assert_eq!(run_with_an_abandoned_seal(99, 2).broken(), ["exactly_once"]);
+    assert_eq!(run_with_an_abandoned_seal(90, 0).broken(), ["exactly_once"]);
+}
+
+#[test]
+fn a_receipt_from_an_abandoned_seal_is_caught() {
+    let mut run = run_with_an_abandoned_seal(90, 2);
+    let fact = Fact::Settled { id: id(2, 100), outcome: Some((Round(99), Verdict::Full)) };
+    run.lines[2].push(Line { at_us: GO_US + 40_000 * MS, fact });
+    assert_eq!(run.broken(), ["exactly_once"]);
 }
 
 #[test]

@@ -120,7 +120,7 @@ fn readiness(station: &Station) -> Result<Readiness> {
     Ok(Readiness {
         round: node.round,
         joined: node.rooted && node.whole,
-        drained: node.whole && node.waiting == 0 && node.at_rest,
+        drained: node.whole && node.waiting + node.unstable == 0 && node.at_rest,
         accepted: status.accepted,
     })
 }

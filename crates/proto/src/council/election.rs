@@ -1,8 +1,8 @@
 //! When a member stands for the lead. Raft counts ticks, and this decides how long a tick is.
 
-use super::rejoin::TERM_LEAP;
 use super::{Circumstances, Council};
 use crate::io::effects::Effects;
+use crate::state::seal::TERM_LEAP;
 use crate::{MS, Micros, SECOND, StationId};
 
 /// A tick is this fraction of the election timeout, which follows the measured delays.

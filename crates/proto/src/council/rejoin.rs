@@ -23,11 +23,9 @@ use super::wire::{Base, Body, Position, Progress, Standing};
 use super::witnesses::Witnesses;
 use super::{Circumstances, Council, CouncilMessage, send};
 use crate::io::effects::Effects;
+use crate::state::seal::TERM_LEAP;
 use crate::tree::links::PING_INTERVAL;
 use crate::{File, Micros, Round, SECOND, StationId};
-
-/// More terms than any failing election goes through.
-pub(super) const TERM_LEAP: u64 = 1 << 20;
 
 /// A witness that claims a later term than this is lying.
 const MAX_TERM: u64 = TERM_LEAP << 20;

@@ -37,7 +37,7 @@ pub struct Row {
     pub term: u64,
     /// The newest round as of which its disk held the metadata and the whole model.
     pub durable: Round,
-    /// Whether training was over as of `round`, and each update that it had accepted had its verdict.
+    /// Whether training was over as of `round`, and each update that it had accepted was in a stable seal.
     pub drained: bool,
     /// Its step time, commit latency, norm and loss.
     pub sample: Sample,

@@ -138,7 +138,14 @@ pub enum Event {
         /// The checksum of what they add to the round.
         checksum: u32,
     },
-    /// An update of this station has had its verdict. If that seal is abandoned, it gets another.
+    /// A seal names an update of this station. If that seal is abandoned, another will.
+    Sealed {
+        /// The update.
+        id: UpdateId,
+        /// The round, unless this station skipped that seal.
+        round: Option<Round>,
+    },
+    /// The seal that names an update of this station is stable, so its verdict is final.
     Settled {
         /// The update.
         id: UpdateId,
@@ -177,6 +184,11 @@ pub enum Event {
         round: Round,
         /// The neighbour.
         from: Option<StationId>,
+    },
+    /// The run has gone on without this station's last seals, and the station has given them up.
+    Abandoned {
+        /// The newest round that it knew to be stable. Any later one may have another seal.
+        stable: Round,
     },
     /// This station's parent changed.
     Parent {

@@ -161,11 +161,13 @@ impl Node {
         sealed_metadata: SealedMetadata,
         reason: &'static str,
     ) -> Result<(), Rejection> {
+        let stable = self.chain.stable();
         self.chain = Chain::resume(
             self.chain.layout().clone(),
             sealed_metadata.seal,
             sealed_metadata.metadata,
         )?;
+        self.effects.event(Event::Abandoned { stable });
         self.effects.event(Event::Restored { round: self.chain.round(), from });
         (self.applied_at, self.progress_at) = (self.now, self.now);
         (self.council, self.outsider) = (None, Outsider::default());

@@ -37,6 +37,9 @@ pub struct Status {
     pub whole: bool,
     /// Its own updates that have had no verdict yet.
     pub waiting: u32,
+    /// Its own updates whose verdicts are not final, because their seals are not stable yet.
+    #[serde(default)]
+    pub unstable: u32,
     /// Whether the last sweep left the model unchanged.
     pub at_rest: bool,
     /// Whether the operator's run has had its training time, so that the trainer should stop.
@@ -72,6 +75,7 @@ impl Node {
             voting: self.council.as_ref().is_some_and(Council::is_voting),
             whole: self.replica.is_whole(&self.chain),
             waiting: self.outbox.len() as u32,
+            unstable: self.outbox.unstable() as u32,
             at_rest: self.chain.metadata().marks.iter().all(|mark| mark.at_rest),
             over: self.is_over(),
             closed: self.chain.metadata().admin.closed,

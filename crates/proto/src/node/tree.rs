@@ -67,7 +67,7 @@ impl Node {
             round: self.chain.round(),
             term: self.chain.term(),
             durable: self.durable_round().unwrap_or_default(),
-            drained: self.is_over() && self.outbox.len() == 0,
+            drained: self.is_over() && self.outbox.is_drained(),
             sample: Sample { commit_latency_s: self.cadence.commit_latency_s(), ..self.sample },
             queueing: queueing.clamp(0, SECOND) as u32,
         };

@@ -2,7 +2,7 @@
 //!
 //! An update is accepted once it is in the log. It is offered to one round at a time, and again only
 //! when that round has been sealed without it. Once the ledger names it, it is kept until that seal is
-//! stable, and is offered again if the seal is abandoned.
+//! stable, and is offered again if the seal is abandoned. Only a stable verdict is reported as final.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -54,6 +54,14 @@ enum State {
     Offered(Round, Verdict),
 }
 
+/// An update that the ledger names, in a seal that is not known to be stable.
+struct Kept {
+    update: Update,
+    /// A round by which it was sealed.
+    by: Round,
+    outcome: Option<(Round, Verdict)>,
+}
+
 pub(crate) struct Outbox {
     next_id: UpdateId,
     waiting: VecDeque<(Update, State)>,
@@ -63,8 +71,10 @@ pub(crate) struct Outbox {
     /// A fragment whose oldest update costs more than the budget had, and that update's norm. The
     /// fragments share one budget, so the others must leave that much, or it might never be saved.
     saving_for: Option<(FragmentId, f64)>,
-    /// Updates that have had their verdicts, each with a round by which they had, oldest first.
-    kept: VecDeque<(Update, Round)>,
+    /// Oldest first.
+    kept: VecDeque<Kept>,
+    /// The ballot of the last seal that has been settled with.
+    ballot: u64,
     /// The last update that has been let go.
     released: Option<UpdateId>,
     /// The size of the updates that wait or are kept.
@@ -109,6 +119,7 @@ impl Outbox {
             fresh: VecDeque::new(),
             saving_for: None,
             kept: VecDeque::new(),
+            ballot: 0,
             released: None,
             waiting_bytes: 0,
             settled_bytes: 0,
@@ -138,6 +149,16 @@ impl Outbox {
 
     pub fn len(&self) -> usize {
         self.waiting.len()
+    }
+
+    /// How many updates are in seals that are not known to be stable.
+    pub fn unstable(&self) -> usize {
+        self.kept.len()
+    }
+
+    /// Whether every update has had its final verdict.
+    pub fn is_drained(&self) -> bool {
+        self.waiting.is_empty() && self.kept.is_empty()
     }
 
     pub fn released(&self) -> Option<UpdateId> {
@@ -287,18 +308,29 @@ impl Outbox {
                 *state = State::Ready;
             }
         }
-        for (update, _) in std::mem::take(&mut self.kept).into_iter().rev() {
-            match chain.metadata().ledger.contains(update.id) {
-                true => self.kept.push_front((update, chain.round())),
-                false => self.waiting.push_front((update, State::Ready)),
+        for kept in std::mem::take(&mut self.kept).into_iter().rev() {
+            match chain.metadata().ledger.contains(kept.update.id) {
+                true => self.kept.push_front(kept),
+                false => self.waiting.push_front((kept.update, State::Ready)),
             }
         }
-        self.settle(chain, &[], effects);
+        self.set_aside(chain, &[], effects);
+        // Another history may have the same updates in other rounds.
+        if abandoned || chain.ballot() != self.ballot {
+            self.kept.iter_mut().for_each(|kept| (kept.by, kept.outcome) = (chain.round(), None));
+        }
+        self.release(chain, effects);
     }
 
-    /// Sets aside what the ledger names, and readies what has missed its round. `manifest` is that of
-    /// the chain's newest seal.
+    /// Settles with the chain's newest seal, which has this `manifest`.
     pub fn settle(&mut self, chain: &Chain, manifest: &[Entry], effects: &mut Effects) -> Outcome {
+        let outcome = self.set_aside(chain, manifest, effects);
+        self.release(chain, effects);
+        outcome
+    }
+
+    /// Sets aside what the ledger names, and readies what has missed its round.
+    fn set_aside(&mut self, chain: &Chain, manifest: &[Entry], effects: &mut Effects) -> Outcome {
         let mut outcome = Outcome::default();
         self.waiting.retain_mut(|(update, state)| {
             let id = update.id;
@@ -315,19 +347,21 @@ impl Outbox {
             }
             let listed = manifest.binary_search_by_key(&id, |entry| entry.id).ok();
             let listed = listed.map(|place| (chain.round(), manifest[place].verdict));
-            effects.event(Event::Settled { id, outcome: listed.or(offer) });
+            let known = listed.or(offer);
+            effects.event(Event::Sealed { id, round: known.map(|(round, _)| round) });
             outcome.sealed = true;
-            self.kept.push_back((update.clone(), chain.round()));
+            self.kept.push_back(Kept { update: update.clone(), by: chain.round(), outcome: known });
             false
         });
-        self.release(chain, effects);
         outcome
     }
 
-    /// Lets go of the updates whose seals are stable.
+    /// Reports the updates whose seals are stable, and lets go of them.
     fn release(&mut self, chain: &Chain, effects: &mut Effects) {
-        let stable = self.kept.iter().take_while(|(_, round)| *round <= chain.stable()).count();
-        for (update, _) in self.kept.drain(..stable) {
+        self.ballot = chain.ballot();
+        let stable = self.kept.iter().take_while(|kept| kept.by <= chain.stable()).count();
+        for Kept { update, outcome, .. } in self.kept.drain(..stable) {
+            effects.event(Event::Settled { id: update.id, outcome });
             self.released = Some(update.id);
             self.waiting_bytes -= size(&update);
             self.settled_bytes += size(&update).max(LEAST_SETTLED_BYTES);
@@ -335,7 +369,7 @@ impl Outbox {
         let slack_bytes = SLACK_BYTES.max(SLACK_PER_VALUE * chain.layout().len(FragmentId(0)));
         if self.settled_bytes > slack_bytes.max(self.waiting_bytes) {
             self.settled_bytes = 0;
-            let kept = self.kept.iter().map(|(update, _)| update);
+            let kept = self.kept.iter().map(|kept| &kept.update);
             let held = kept.chain(self.waiting.iter().map(|(update, _)| update));
             for update in held.clone() {
                 effects.require(verified(update, None, chain.layout().len(update.fragment)));

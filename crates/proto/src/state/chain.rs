@@ -172,6 +172,11 @@ impl Chain {
         self.head.as_ref().map_or(0, |seal| seal.term)
     }
 
+    /// The [ballot](Seal::ballot) in which the newest seal was made.
+    pub(crate) fn ballot(&self) -> u64 {
+        self.head.as_ref().map_or(0, |seal| seal.ballot())
+    }
+
     /// Training time as of the newest seal.
     pub fn elapsed_ms(&self) -> u64 {
         self.head.as_ref().map_or(0, |seal| seal.elapsed_ms)

@@ -21,15 +21,15 @@ pub struct Timing {
 pub struct Stopwatch(BTreeMap<UpdateId, (Micros, Round)>);
 
 impl Stopwatch {
-    /// Give it every event. It answers when an update that it saw accepted has had its verdict.
+    /// Give it every event. It answers when an update that it saw accepted has been sealed.
     pub fn note(&mut self, now: Micros, event: &Event) -> Option<Timing> {
         match event {
             Event::Accepted(update) => {
                 self.0.insert(update.id, (now, update.base));
                 None
             }
-            Event::Settled { id, outcome } => {
-                let ((accepted_at, base), (round, _)) = self.0.remove(id).zip(*outcome)?;
+            Event::Sealed { id, round } => {
+                let ((accepted_at, base), round) = self.0.remove(id).zip(*round)?;
                 Some(Timing {
                     delivery_ms: millis(now - accepted_at),
                     age_rounds: round.since(base),

@@ -1,5 +1,5 @@
 //! The run closes only when everyone has drained, unless the operator has commanded it to finish. The
-//! closing seal then names every station that still held an accepted update.
+//! closing seal then names every station that still held an accepted update that was in no stable seal.
 
 use relaywood_proto::{Amendment, Change, Event, StationId};
 
@@ -29,6 +29,12 @@ impl Checker for Close {
                     require!(may_close, "the run gave up on {undrained:?} without a command");
                     let owed = record.owed().next().map(|accepted| accepted.update.id);
                     require!(owed.is_none(), "the run closed without {owed:?}, and did not say so");
+                    let unstable = record.updates.values().find(|one| {
+                        let is_owed = !one.destroyed && record.is_owed_to(one.update.id.origin);
+                        is_owed && one.fate.is_some_and(|(round, _)| round > record.branches.stable)
+                    });
+                    let unstable = unstable.map(|accepted| accepted.update.id);
+                    require!(unstable.is_none(), "the run closed before {unstable:?} was stable");
                 }
                 _ => {}
             }

@@ -13,9 +13,9 @@ struct Exile {
     span: (Micros, Micros),
     /// Until when some other fault gives it an excuse for accepting nothing.
     excused_until: Micros,
-    /// When it last accepted an update, and when one was last settled, since it started.
+    /// When it last accepted an update, and when one was last sealed, since it started.
     accepted_at: Option<Micros>,
-    settled_at: Option<Micros>,
+    sealed_at: Option<Micros>,
     /// How long it may take over an update: a few steps and sweeps.
     patience: Micros,
 }
@@ -46,7 +46,7 @@ impl Exile {
     fn check(&self, station: StationId, now: Micros) -> Checked {
         let (from, until) = self.span;
         let working =
-            self.accepted_at.is_some() && self.settled_at.is_some_and(|at| at + SECOND > from);
+            self.accepted_at.is_some() && self.sealed_at.is_some_and(|at| at + SECOND > from);
         let judged = working && self.excused_until < from && from + self.patience < now.min(until);
         if judged && self.accepted_at <= Some(from) {
             let detail = format!("station {station} stopped accepting while it was cut off");
@@ -64,11 +64,11 @@ impl Checker for CutOff {
         let (now, exile) = (record.now, &mut self.exiles[station.index()]);
         exile.check(station, now)?;
         match what {
-            Happening::Started => (exile.accepted_at, exile.settled_at) = (None, None),
+            Happening::Started => (exile.accepted_at, exile.sealed_at) = (None, None),
             Happening::Struck(Harm::Partition { .. }, until) => exile.span = (now, *until),
             Happening::Struck(_, until) => exile.excused_until = exile.excused_until.max(*until),
-            Happening::Event(Event::Settled { .. }) if now > exile.span.1 => {
-                exile.settled_at = Some(now)
+            Happening::Event(Event::Sealed { .. }) if now > exile.span.1 => {
+                exile.sealed_at = Some(now)
             }
             Happening::Event(Event::Accepted(update)) => {
                 exile.accepted_at = Some(now);

@@ -1,11 +1,11 @@
-//! An accepted update is in exactly one seal, unless its only copy was destroyed first.
+//! An accepted update is in exactly one seal, unless its only copy was destroyed first. Its origin
+//! reports no verdict that could still change.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use relaywood_proto::{Event, FragmentId, Round, StationId, Update, UpdateId, Vector};
 
 use super::{Checked, Checker, require};
-use crate::record::Sealed;
 use crate::{Happening, Record};
 
 const PROMISE: &str = "exactly once";
@@ -53,16 +53,8 @@ impl Checker for ExactlyOnce {
             }
             Happening::Event(Event::Settled { id, outcome, .. }) => {
                 let fate = record.updates.get(id).and_then(|accepted| accepted.fate);
-                let named = |sealed: &Sealed| {
-                    let mut entries = sealed.manifest.iter().filter(|entry| entry.id == *id);
-                    entries.any(|entry| {
-                        outcome.is_none_or(|o| o == (sealed.seal.round, entry.verdict))
-                    })
-                };
-                if record.abandoned().any(named) {
-                    return Ok(());
-                }
-                require!(fate.is_some(), "{id} was let go before any seal named it");
+                let is_final = fate.is_some_and(|(round, _)| round <= record.branches.stable);
+                require!(is_final, "{id} was let go before a stable seal named it");
                 require!(
                     outcome.is_none() || *outcome == fate,
                     "{id}: {outcome:?} is not {fate:?}"

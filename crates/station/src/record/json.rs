@@ -46,6 +46,7 @@ fn describe(fact: &Fact) -> (&'static str, Value) {
         Fact::Applied(seal) => ("applied", applied(seal)),
         Fact::Stepped { round, moved } => ("stepped", json!({ "round": round, "moved": moved })),
         Fact::Restored { round, from } => ("restored", json!({ "round": round, "from": from })),
+        Fact::Abandoned { stable } => ("abandoned", json!({ "stable": stable })),
         Fact::Parent { parent, reason } => {
             ("parent", json!({ "parent": parent, "reason": reason }))
         }
@@ -81,6 +82,8 @@ fn applied(seal: &Applied) -> Value {
         "checksum": seal.checksum,
         "state": seal.state.to_string(),
         "seal": seal.seal.to_string(),
+        "term": seal.term,
+        "stable": seal.stable,
         "elapsed_ms": seal.elapsed_ms,
         "period_us": seal.period_us,
         "signer": seal.signer,

@@ -71,7 +71,7 @@ pub enum Fact<M = Vec<Entry>> {
         /// The checksum of what they add to the round.
         checksum: u32,
     },
-    /// An update of this station had its verdict.
+    /// An update of this station had its final verdict, in a stable seal.
     Settled {
         /// The update.
         id: UpdateId,
@@ -134,6 +134,11 @@ pub enum Fact<M = Vec<Entry>> {
         /// The digest of the genesis.
         run: Digest,
     },
+    /// The station gave up its last seals, because the run had gone on without them.
+    Abandoned {
+        /// The newest round that it knew to be stable.
+        stable: Round,
+    },
 }
 
 /// An update, as its origin logged it.
@@ -180,6 +185,10 @@ pub struct Applied<M = Vec<Entry>> {
     pub state: Digest,
     /// The digest of the seal, and so of every seal before it.
     pub seal: Digest,
+    /// The signer's term in Raft. Of two seals for one round, that of the earlier term was abandoned.
+    pub term: u64,
+    /// The newest round that was known to be stable.
+    pub stable: Round,
     /// Training time so far.
     pub elapsed_ms: u64,
     /// The length of a round at the time.

@@ -74,8 +74,9 @@ pub struct Ruling {
     pub entry: Entry,
 }
 
-/// Shows `visit` every verdict in a record once. Those on the station's own updates in rounds that it
-/// skipped come last, and then the refusals whose files have been deleted.
+/// Shows `visit` every verdict in a record once, apart from those that the record shows to have been
+/// abandoned. Those on the station's own updates in rounds that it skipped come last, and then the
+/// refusals whose files have been deleted.
 pub fn each_verdict<E: From<Error>>(
     record: &Path,
     mut visit: impl FnMut(Ruling) -> Result<(), E>,
@@ -105,13 +106,25 @@ fn each_verdict_in<E>(
     mut visit: impl FnMut(Ruling) -> Result<(), E>,
 ) -> Result<Coverage, E> {
     let (mut coverage, mut own) = (Coverage::default(), BTreeMap::new());
+    // A seal is shown once it is stable, or the record ends. Until then another may take its place.
+    let mut held: BTreeMap<Round, (u64, Box<Applied>)> = BTreeMap::new();
+    let mut show = |coverage: &mut Coverage, (at_us, seal): (u64, Box<Applied>)| {
+        let Applied { round, round_params, .. } = *seal;
+        let ruling = |entry: &Entry| Ruling { at_us, round, round_params, entry: *entry };
+        let entries = if coverage.admit(&seal) { &seal.manifest[..] } else { &[] };
+        entries.iter().map(ruling).try_for_each(&mut visit)
+    };
     for fact in facts {
+        let mut stable = Round(0);
         match fact {
-            Ok((at_us, Fact::Applied(seal))) if coverage.admit(&seal) => {
-                let Applied { round, round_params, .. } = *seal;
-                let ruling = |entry: &Entry| Ruling { at_us, round, round_params, entry: *entry };
-                seal.manifest.iter().map(ruling).try_for_each(&mut visit)?;
+            Ok((at_us, Fact::Applied(seal))) => {
+                if held.get(&seal.round).is_some_and(|(_, first)| first.seal != seal.seal) {
+                    held.retain(|round, _| *round < seal.round);
+                }
+                stable = seal.stable;
+                held.entry(seal.round).or_insert((at_us, seal));
             }
+            Ok((_, Fact::Abandoned { stable })) => held.retain(|round, _| *round <= stable),
             Ok((at_us, Fact::Settled { id, outcome: Some((round, verdict)) }))
                 if !coverage.has(round) =>
             {
@@ -123,7 +136,11 @@ fn each_verdict_in<E>(
             Ok(_) => {}
             Err(error) => coverage.damage.push(error),
         }
+        while let Some(oldest) = held.first_entry().filter(|oldest| *oldest.key() <= stable) {
+            show(&mut coverage, oldest.remove())?;
+        }
     }
+    held.into_values().try_for_each(|seal| show(&mut coverage, seal))?;
     // A restart may have gone through those rounds after all.
     own.into_values().filter(|ruling| !coverage.has(ruling.round)).try_for_each(visit)?;
     Ok(coverage)

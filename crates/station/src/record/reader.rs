@@ -147,6 +147,7 @@ impl FileReader {
             Fact::Rejected { peer, reason, count } => Fact::Rejected { peer, reason, count },
             Fact::Trouble(trouble) => Fact::Trouble(trouble),
             Fact::Stop => Fact::Stop,
+            Fact::Abandoned { stable } => Fact::Abandoned { stable },
             Fact::Continued { station, incarnation, run } => {
                 Fact::Continued { station, incarnation, run }
             }
@@ -170,6 +171,8 @@ impl FileReader {
             checksum: packed.checksum,
             state: packed.state,
             seal: packed.seal,
+            term: packed.term,
+            stable: packed.stable,
             elapsed_ms: packed.elapsed_ms,
             period_us: packed.period_us,
             signer: packed.signer,

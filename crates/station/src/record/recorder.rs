@@ -83,6 +83,8 @@ impl Recorder {
             Event::Offered { round, ref manifest, checksum } => {
                 Fact::Offered { round, manifest: self.all.latest.pack(manifest), checksum }
             }
+            // The seal's own line says as much.
+            Event::Sealed { .. } => return,
             Event::Settled { id, outcome } => Fact::Settled { id, outcome },
             Event::Heard { .. } if !self.keeps_heard => return,
             Event::Heard { from, round, ref manifest } => {
@@ -93,6 +95,7 @@ impl Recorder {
             }
             Event::Stepped { round, moved } => Fact::Stepped { round, moved },
             Event::Restored { round, from } => Fact::Restored { round, from },
+            Event::Abandoned { stable } => Fact::Abandoned { stable },
             Event::Parent { parent, reason } => Fact::Parent { parent, reason: reason.to_owned() },
             Event::Leading(leading) => Fact::Leading(leading),
             Event::Halted(cause) => Fact::Trouble(format!("halted: {cause}")),
@@ -122,6 +125,7 @@ impl Recorder {
             Event::Settled { id, outcome: outcome @ Some((_, Verdict::Refused { .. })) } => {
                 self.refusals.push(&Fact::Settled { id, outcome });
             }
+            Event::Abandoned { stable } => self.refusals.push(&Fact::Abandoned { stable }),
             Event::Applied { ref seal, ref manifest, .. } => {
                 let is_refused = |entry: &&Entry| matches!(entry.verdict, Verdict::Refused { .. });
                 let refused: Vec<_> = manifest.iter().filter(is_refused).copied().collect();
@@ -187,6 +191,8 @@ fn push_applied(
         checksum: seal.checksum,
         state: seal.state,
         seal: seal.digest(),
+        term: seal.term,
+        stable: seal.stable,
         elapsed_ms: seal.elapsed_ms,
         period_us: seal.period_us,
         signer: seal.signer,

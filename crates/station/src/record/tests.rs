@@ -119,6 +119,29 @@ fn applied(round: u64) -> Event {
 }
 
 #[test]
+fn verdicts_in_abandoned_seals_are_not_listed() {
+    let folder = tempfile::tempdir().unwrap();
+    let config = config(&folder);
+    let mut recorder = Recorder::start(&config, StationId(0), Incarnation(1)).unwrap();
+    (98..=101).for_each(|round| recorder.add(&applied(round)));
+    recorder.add(&Event::Abandoned { stable: Round(98) });
+    (105..=107).for_each(|round| recorder.add(&applied(round)));
+    // After a restart, round 106 comes again with the update that 107 had.
+    let Event::Applied { seal, manifest, .. } = applied(107) else { unreachable!() };
+    let seal = Seal { round: Round(106), term: 2, ..Seal::clone(&seal) }.into();
+    recorder.add(&Event::Applied { seal, manifest, sum_bytes: None });
+    recorder.stop().unwrap();
+
+    let mut listed = Vec::new();
+    let list = |Ruling { round, entry, .. }| -> Result<()> {
+        listed.push((round.0, entry.id.sequence));
+        Ok(())
+    };
+    each_verdict(&config.record, list).unwrap();
+    assert_eq!(listed, [(98, 98), (105, 105), (106, 107)]);
+}
+
+#[test]
 fn a_long_record_keeps_to_its_limit_and_still_lists_every_refusal_once() {
     let folder = tempfile::tempdir().unwrap();
     let config = Config { record_limit: 100_000, ..config(&folder) };

@@ -104,3 +104,16 @@ fn having_drained_in_seals_that_were_abandoned_does_not_count() {
     assert_eq!(closing_by(&mut world, 200), Some(vec![]));
     assert!(world.record().abandoned().count() > 0);
 }
+
+/// Seals take several rounds to commit, so the next ones are proposed before the command is in force.
+#[test]
+fn a_command_to_train_for_longer_does_not_close_a_run_that_has_waited_long() {
+    let mut scenario = short_run(6, 0);
+    (scenario.settings.round_ms, scenario.sync) = (Some(100), 400 * MS);
+    scenario.faults = vec![fault(12, 200, station(5), CUT_OFF)];
+    let mut world = World::new(scenario);
+    assert_eq!(closing_by(&mut world, 70), None);
+    world.end_training(30 * SECOND).unwrap();
+    assert_eq!(closing_by(&mut world, 95), None);
+    assert_eq!(closing_by(&mut world, 120), Some(vec![5]));
+}

@@ -37,7 +37,9 @@ impl Node {
         {
             return Some(Amendment::AdminCommand(Box::new(command)));
         }
-        if !self.is_over() || metadata.admin.closed {
+        // A command to train for longer may have been proposed, and not have committed yet.
+        let is_over = self.is_over() && sealer.is_overtime(self.now, &self.genesis.settings);
+        if !is_over || metadata.admin.closed {
             return None;
         }
         // Whoever has not drained may hold accepted updates, and only the operator may give up on those.

@@ -214,6 +214,27 @@ fn a_finish_names_the_station_that_was_away() {
 }
 
 #[test]
+fn a_command_that_the_run_has_abandoned_can_be_given_again() {
+    let mut site = Site::found(&["ash"], &[], "1h");
+    site.start("ash");
+    site.see_training(&["ash"]);
+    let files = fs::read_dir(site.path("ash/state")).unwrap().map(|entry| entry.unwrap().path());
+    let old_disk: Vec<_> = files.filter_map(|path| Some((fs::read(&path).ok()?, path))).collect();
+    site.enrol("late", false);
+    site.ok("add op late/card.toml");
+    site.kill("ash");
+    fs::remove_dir_all(site.path("ash/state")).unwrap();
+    fs::create_dir(site.path("ash/state")).unwrap();
+    old_disk.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+
+    site.start("ash");
+    site.see_training(&["ash"]);
+    site.ok("add op late/card.toml");
+    site.start("late");
+    site.see_training(&["late"]);
+}
+
+#[test]
 fn a_new_council_carries_on_and_an_old_member_that_returns_follows_it() {
     let relays = ["ash", "beech", "cedar", "damson", "elm"];
     let mut site = Site::found(&relays, &["nat"], "1h");

@@ -143,12 +143,18 @@ impl Operator {
         Ok(reply.and_then(|(_, reply)| reply.ok()?.metadata).filter(is_genuine))
     }
 
-    /// Keeps a station's metadata, and says whether they have every command that we know of.
+    /// Keeps a station's metadata, and says whether they have every command that we know of. Metadata of a
+    /// later term count even if they lack one, for then the run has abandoned it.
     fn take_metadata(&mut self, station: StationId) -> Result<bool> {
         let commands = |metadata: &Metadata| (metadata.admin.epoch(), metadata.admin.commands());
+        let term = |sealed_metadata: &SealedMetadata| {
+            (sealed_metadata.metadata.admin.epoch(), sealed_metadata.seal.term)
+        };
+        let our_term = self.invitation.sealed_metadata.as_ref().map(term);
         match self.fetch_metadata(station)? {
             Some(sealed_metadata)
-                if commands(&sealed_metadata.metadata) >= commands(&self.metadata()) =>
+                if commands(&sealed_metadata.metadata) >= commands(&self.metadata())
+                    || our_term.is_some_and(|ours| term(&sealed_metadata) > ours) =>
             {
                 self.keep(sealed_metadata).map(|()| true)
             }

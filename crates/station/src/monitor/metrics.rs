@@ -102,6 +102,7 @@ impl Scrape {
     fn put_status(&mut self, status: &Status) {
         let node = &status.node;
         self.put("sealed_round", "The newest round sealed here.", node.round.0 as f64);
+        self.put("stable_round", "The newest that most stations have saved.", node.stable.0 as f64);
         self.put("round_duration_seconds", "The length of a round.", seconds(node.period));
         self.put("leading", "Whether this station leads the council.", node.leading);
         self.put("council_voting", "Whether it has a seat and a vote.", node.voting);

@@ -134,6 +134,27 @@ impl Pair {
         self.tell_leaf(Message::Snapshot { edge: self.edge, fragment: FRAGMENT, tensors });
     }
 
+    /// The leaf has no other parent to go to. This one is kept from telling it of the true seals.
+    fn attach_again(&mut self) {
+        let first_edge = self.edge;
+        while self.edge == first_edge {
+            self.now += 10 * MS;
+            let mut mail = VecDeque::new();
+            self.nodes[LEAF.index()].handle_timeout(self.now);
+            self.drain(LEAF, &mut mail);
+            while let Some((link, message)) = mail.pop_front() {
+                if matches!(message, Message::Ping(_) | Message::Heartbeat(_)) {
+                    self.nodes[link.peer().index()].handle_message(
+                        self.now,
+                        far_end(link),
+                        message,
+                    );
+                    self.drain(link.peer(), &mut mail);
+                }
+            }
+        }
+    }
+
     /// Whether the leaf takes `state` as the result of ten rounds that it missed.
     fn takes_snapshot(mut self, state: &Params) -> bool {
         let (seal, metadata) = self.forge(10, state);
@@ -166,20 +187,7 @@ fn the_same_bad_seal_a_second_time_halts_the_station() {
     let mut pair = Pair::new();
     let seal = pair.forge(1, &pair.moved_by(1e6)).0;
     pair.send_seal(seal.clone());
-    // The leaf has no other parent to go to. This one is kept from telling it of the true seals.
-    let first_edge = pair.edge;
-    while pair.edge == first_edge {
-        pair.now += 10 * MS;
-        let mut mail = VecDeque::new();
-        pair.nodes[LEAF.index()].handle_timeout(pair.now);
-        pair.drain(LEAF, &mut mail);
-        while let Some((link, message)) = mail.pop_front() {
-            if matches!(message, Message::Ping(_) | Message::Heartbeat(_)) {
-                pair.nodes[link.peer().index()].handle_message(pair.now, far_end(link), message);
-                pair.drain(link.peer(), &mut mail);
-            }
-        }
-    }
+    pair.attach_again();
     pair.send_seal(seal.clone());
     assert_eq!(pair.leaf().halted(), Some(Halt::BadSeal { round: seal.round, signer: LEADER }));
 }
@@ -201,4 +209,20 @@ fn a_snapshot_whose_optimiser_state_is_not_finite_is_rejected() {
         pair.moved_by(0.0).tensors().into_iter().map(<[f32]>::to_vec).collect();
     tensors[1][0] = f32::INFINITY;
     assert!(!pair.takes_snapshot(&Params::from_tensors(tensors).unwrap()));
+}
+
+#[test]
+fn a_claim_that_the_last_seals_were_abandoned_does_not_excuse_a_snapshot() {
+    for (distance, is_lawful) in [(4.9, true), (1e3, false)] {
+        let mut pair = Pair::new();
+        let state = pair.moved_by(distance * NORM_BOUND);
+        let previous = Digest::default();
+        pair.send_seal(Arc::new(Seal { previous, ..Seal::clone(&pair.forge(1, &state).0) }));
+        let (seal, metadata) = pair.forge(10, &state);
+        let seal = Arc::new(Seal { stable: seal.round, ..Seal::clone(&seal) });
+        pair.tell_leaf(Message::Metadata { edge: pair.edge, seal, metadata: Box::new(metadata) });
+        pair.attach_again();
+        pair.send_snapshot(&state);
+        assert_eq!(pair.weights().is_some(), is_lawful, "{distance}");
+    }
 }

@@ -233,12 +233,13 @@ impl Replica {
         }
     }
 
-    /// Drops what came of seals that `chain` may not lead to.
+    /// Sets aside what came of seals that `chain` may not lead to.
     pub fn keep_current(&mut self, chain: &Chain) {
-        for (fragment, mark) in self.fragments.iter_mut().zip(&chain.metadata().marks) {
-            fragment.take_if(|one| (one.round, one.digest) != (mark.round, mark.state));
+        for id in chain.layout().fragment_ids() {
+            if self.current(chain, id).is_none() {
+                self.set_aside(id);
+            }
         }
-        self.aside.clear();
         self.recent.clear();
         self.recent_bytes = 0;
     }

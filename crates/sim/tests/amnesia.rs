@@ -90,6 +90,18 @@ fn updates_in_seals_that_only_a_minority_had_are_sealed_again() {
     assert!(finish(World::new(scenario(minority_seals_and_goes_away()))).abandoned > 10);
 }
 
+/// They return just after the council has gone on, when their rounds are still the higher ones.
+#[test]
+fn a_minority_with_a_longer_abandoned_history_does_not_stop_the_run() {
+    let mut abandoned = 0;
+    for back_ms in (24_000..34_000).step_by(1_500) {
+        let mut faults = minority_seals_and_goes_away();
+        faults[2] = fault(20_100, back_ms, 3..9, Harm::Pause);
+        abandoned += finish(World::new(scenario(faults))).abandoned;
+    }
+    assert!(abandoned > 30);
+}
+
 /// Enough updates are settled for the log to be rewritten.
 #[test]
 fn those_updates_outlast_a_restart_of_their_origins() {
@@ -172,4 +184,19 @@ fn disks_from_between_the_start_and_the_first_election_do_not_pass_for_a_foundin
         assert!(world.nodes().all(|(_, node)| !node.status().voting));
     }
     finish(world);
+}
+
+/// The rule of Raft's Figure 8. Until most disks have a seal of the leader's own term, another history
+/// of a term in between could still outrank theirs.
+#[test]
+fn only_a_seal_of_the_leaders_own_term_becomes_stable_by_counting() {
+    let restart = |from_ms| fault(from_ms, from_ms + 500, COUNCIL, crash(Loss::Unsynced));
+    let mut world = World::new(scenario([10_000, 20_300, 30_600].map(restart).into()));
+    world.run_until(40 * SECOND).unwrap();
+    let record = world.record();
+    for pair in record.seals.windows(2).filter(|pair| pair[1].seal.stable > pair[0].seal.stable) {
+        let seal = &pair[1].seal;
+        assert_eq!(record.sealed(seal.stable).unwrap().seal.term, seal.term, "{}", seal.round);
+    }
+    assert!(record.round().since(record.seals.last().unwrap().seal.stable) < 20);
 }

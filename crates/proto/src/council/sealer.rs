@@ -64,6 +64,8 @@ pub(crate) struct Desk<'a> {
 
 pub(crate) struct Sealer {
     tip: Chain,
+    /// The first round that this leader has sealed, or will.
+    pub first_round: Round,
     /// The state that each proposal in flight leads to, and its sum.
     ahead: BTreeMap<Round, (Fragment, Arc<Vector>)>,
     schedule: Schedule,
@@ -94,6 +96,7 @@ impl Sealer {
             old.map_or(now, |old| old.close(round)).clamp(now - MAX_ARREARS * period, now + period);
         Sealer {
             tip: chain.clone(),
+            first_round: round,
             ahead: BTreeMap::new(),
             schedule: Schedule { round, at, period, quickening: None },
             not_before: now + GATHERING,

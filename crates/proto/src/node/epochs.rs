@@ -99,7 +99,9 @@ impl Node {
             return self.enter_epoch(Some(peer), metadata);
         }
         let is_orphan = self.uplink.parent().is_none() && self.leadership.is_none();
-        let is_in_doubt = self.leadership.is_some() || self.diverged.is_some();
+        let is_in_doubt = self.leadership.is_some()
+            || self.diverged.is_some()
+            || self.is_outranked_by(&metadata.seal);
         let wanted = is_in_doubt && self.chain.roster().is_trusted(peer)
             || is_orphan && theirs.commands() > ours.commands();
         if wanted && theirs.epoch() == ours.epoch() {
@@ -124,7 +126,7 @@ impl Node {
             heartbeat.rooted && heartbeat.path == [peer] && heartbeat.round < self.chain.round();
         // Any other station's metadata would lead it to a model that nobody could hand over.
         let is_donor = self.chain.roster().may_relay(self.me) && self.replica.is_whole(&self.chain);
-        let may_correct = is_donor || self.council.is_some();
+        let may_correct = (is_donor || self.council.is_some()) && self.diverged.is_none();
         if is_behind && may_correct && self.now - self.applied_at > SECOND {
             self.send_metadata(Link::Out(peer));
         }

@@ -192,7 +192,7 @@ impl Node {
         seal: Arc<Seal>,
         metadata: Metadata,
     ) -> Result<(), Rejection> {
-        if seal.round <= self.chain.round() {
+        if seal.round <= self.chain.round() && !self.is_outranked_by(&seal) {
             return Ok(());
         }
         // A leader that is leaving has only its own word for having been trusted, unless our roster

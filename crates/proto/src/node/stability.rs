@@ -52,6 +52,8 @@ impl Node {
     /// On the leader: the newest round that most of the stations that may relay have on disk.
     ///
     /// Only a station whose newest seal is of our own term is known to hold the same history as we do.
+    /// As in Raft, a round of an earlier term is not counted by itself, since a history of some term in
+    /// between could still outrank it. It becomes stable with the first of ours.
     pub(super) fn stable_round(&self, term: u64) -> Round {
         let (roster, epoch) = (self.chain.roster(), self.chain.metadata().admin.epoch());
         let durable = |id| {
@@ -61,7 +63,8 @@ impl Node {
         let mut rounds: Vec<_> = roster.relays().map(durable).collect();
         rounds.sort_unstable();
         let most = rounds.get(rounds.len().saturating_sub(1) / 2).copied().unwrap_or_default();
-        most.min(self.chain.round())
+        let is_ours = |round: &Round| self.sealer().is_some_and(|one| *round >= one.first_round);
+        Some(most.min(self.chain.round())).filter(is_ours).unwrap_or_default()
     }
 
     /// Whether `seal` is a trusted station's, for our next round, and follows another seal than ours.
@@ -87,14 +90,20 @@ impl Node {
         }
     }
 
-    /// Whether later metadata can be taken for a continuation of ours.
+    /// Whether `seal` is of a later term than a round that we have already, and so of another history.
+    pub(super) fn is_outranked_by(&self, seal: &Seal) -> bool {
+        seal.term > self.chain.term() && seal.round <= self.chain.round()
+    }
+
+    /// Whether metadata can be taken for a continuation of ours.
     pub(super) fn is_continued_by(&self, theirs: &SealedMetadata) -> bool {
         self.diverged.is_none()
+            && theirs.seal.round > self.chain.round()
             && theirs.seal.term >= self.chain.term()
             && theirs.metadata.ledger.includes(&self.chain.metadata().ledger)
     }
 
-    /// Deals with later metadata of our epoch that do not continue ours. We give up our last seals only when
+    /// Deals with metadata of our epoch that do not continue ours. We give up our last seals only when
     /// most stations have others in their place, for then ours can never become stable.
     pub(super) fn on_other_history(
         &mut self,
@@ -106,7 +115,11 @@ impl Node {
         let counted = self.durable_round().unwrap_or_default().max(self.chain.stable());
         let is_later = theirs.seal.term > self.chain.term();
         if theirs.seal.stable < if is_later { counted } else { round } {
-            self.diverged.get_or_insert(self.now);
+            if theirs.seal.term < self.chain.term() {
+                self.turn_down_history(peer);
+            } else {
+                self.diverged.get_or_insert(self.now);
+            }
             return Ok(());
         }
         let (ours, released) = (&self.chain.metadata().ledger, self.outbox.released());
@@ -115,5 +128,21 @@ impl Node {
             return Ok(());
         }
         self.change_history(Some(peer), theirs, "the run went on without our last seals")
+    }
+
+    /// A peer's seals go further than ours, but they are of an earlier term, so it is the one that must
+    /// give way. Until it knows that, it would draw children from the stations that are in the right.
+    fn turn_down_history(&mut self, peer: StationId) {
+        self.diverged = None;
+        if self.chain.roster().is_trusted(self.me) {
+            let mut links = [Link::Out(peer), Link::In(peer)].into_iter();
+            if let Some(link) = links.find(|link| self.effects.is_open(*link)) {
+                self.on_want_metadata(link);
+            }
+        }
+        if self.uplink.parent().is_some_and(|parent| parent.station == peer) {
+            let reason = "the parent's seals have been abandoned";
+            self.uplink.backoffs.add(self.now, peer, Some(reason));
+        }
     }
 }

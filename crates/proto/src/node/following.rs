@@ -214,9 +214,9 @@ impl Node {
         if !self.is_continued_by(&sealed_metadata) {
             return self.on_other_history(peer, sealed_metadata);
         }
-        // Another leader may have sealed the same updates again, in other rounds.
-        if sealed_metadata.seal.term != self.chain.term() {
-            self.replica.doubt_beyond(self.chain.stable());
+        // One leader abandons none of its own seals.
+        if sealed_metadata.seal.term == self.chain.term() {
+            self.replica.confirm(&self.chain);
         }
         self.chain = Chain::resume(
             self.chain.layout().clone(),

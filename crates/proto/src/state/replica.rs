@@ -226,10 +226,14 @@ impl Replica {
             Replica::new(self.layout.clone(), self.norm_bound, vec![None; self.fragments.len()]);
     }
 
-    /// Notes that later states may descend only from the `stable` round, and not from our own last ones.
-    pub fn doubt_beyond(&mut self, stable: Round) {
-        for fragment in self.fragments.iter_mut().flatten().chain(self.aside.values_mut()) {
-            fragment.ancestor.1 = fragment.ancestor.1.min(stable);
+    /// Notes that the run goes on from `chain`'s newest seal, though that may not be stable yet.
+    pub fn confirm(&mut self, chain: &Chain) {
+        for id in chain.layout().fragment_ids() {
+            if self.current(chain, id).is_some()
+                && let Some(fragment) = self.get_mut(id)
+            {
+                fragment.ancestor = (chain.metadata().admin.epoch(), fragment.round);
+            }
         }
     }
 

@@ -1,15 +1,35 @@
 //! What a fault costs everyone, in virtual time.
 //!
-//! `cargo run --release -p relaywood-sim --example fault_costs [WORD]` prints one row for each fault
-//! whose name holds the word. Each figure is the median and the worst of the seeds, in milliseconds.
+//! `cargo run --release -p relaywood-sim --example fault_costs [WORDS]` prints one row for each fault
+//! whose name holds one of the words. Each cell has the median and the worst of the seeds. Times are in
+//! milliseconds.
 
+use std::process::ExitCode;
+
+use clap::Parser;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
+use rayon::prelude::*;
 use relaywood_proto::{MS, Micros, SECOND};
 use relaywood_sim::{Cost, Fault, Harm, Loss, Scenario, Target};
 
-const SEEDS: u64 = 7;
 const FAULT_AT: Micros = 15 * SECOND;
 const SPAN: Micros = 15 * SECOND;
+
+#[derive(Parser)]
+struct Arguments {
+    /// Only the faults whose names hold one of these.
+    #[arg(default_value = "")]
+    words: Vec<String>,
+    /// How many seeds for each fault.
+    #[arg(long, default_value_t = 7)]
+    seeds: u64,
+    /// Plan a tree of at least this diameter.
+    #[arg(long, default_value_t = 0)]
+    min_diameter: u32,
+    /// The model's size. At the default, sums are about as long as the built-in model's.
+    #[arg(long, default_value_t = 4000)]
+    parameters: usize,
+}
 
 fn faults() -> Vec<(&'static str, Target, Harm)> {
     let crash = |silent| Harm::Crash { loss: Loss::Unsynced, silent };
@@ -32,20 +52,25 @@ fn faults() -> Vec<(&'static str, Target, Harm)> {
         ("member's link at 0.25 Mbit/s", Target::Follower, Harm::SlowLink(0.25)),
         ("leader swallows sums", Target::Leader, Harm::Swallow),
         ("relay swallows sums", Target::Relay, Harm::Swallow),
+        ("relay killed", Target::Relay, crash(false)),
+        ("relay hears nothing", Target::Relay, cut(true, false)),
+        ("relay comes and goes", Target::Relay, Harm::Flap(SECOND)),
         ("relay paused", Target::Relay, Harm::Pause),
         ("relay's link at 0.5 Mbit/s", Target::Relay, Harm::SlowLink(0.5)),
         ("relay's link at 0.1 Mbit/s", Target::Relay, Harm::SlowLink(0.1)),
         ("any link at 0.25 Mbit/s", Target::Random(1), Harm::SlowLink(0.25)),
         ("a region's links at 0.25 Mbit/s", Target::Region, Harm::SlowLink(0.25)),
         ("all links at 1 Mbit/s", Target::All, Harm::SlowLink(1.0)),
+        ("a branch cut off", Target::Branch, cut(true, true)),
         ("a region cut off", Target::Region, cut(true, true)),
     ]
 }
 
-/// The consortium's links and speeds, and a model whose sums are about as long as the built-in one's.
-fn cluster(seed: u64) -> Scenario {
+/// The consortium's links and speeds.
+fn cluster(seed: u64, arguments: &Arguments) -> Scenario {
     let mut scenario = Scenario { seed, as_bytes: false, ..Scenario::quiet(48, 4) };
-    scenario.set_model(4000, 1);
+    scenario.set_model(arguments.parameters, 1);
+    scenario.settings.min_diameter = arguments.min_diameter;
     let mut dice = SmallRng::seed_from_u64(seed);
     for machine in &mut scenario.machines {
         machine.link_mbit = 20.0 * 25f32.powf(dice.random());
@@ -54,34 +79,42 @@ fn cluster(seed: u64) -> Scenario {
     scenario
 }
 
-fn main() -> Result<(), Box<dyn std::error::Error>> {
-    let word = std::env::args().nth(1).unwrap_or_default();
+fn main() -> ExitCode {
+    let arguments = Arguments::parse();
     println!(
-        "| fault | new leader | silence | delivery p99 | longest | with the victim | longest round |"
+        "| fault | new leader | silence | delivery p99 | longest | with the victim | longest round | moves |"
     );
-    for (name, target, harm) in faults().into_iter().filter(|fault| fault.0.contains(&word)) {
+    let mut status = ExitCode::SUCCESS;
+    let is_wanted = |name: &str| arguments.words.iter().any(|word| name.contains(word));
+    for (name, target, harm) in faults().into_iter().filter(|fault| is_wanted(fault.0)) {
         let cost = |seed: u64| {
             // Each seed strikes at another point between two heartbeats.
             let at = FAULT_AT + seed as Micros * 37 * MS;
-            Cost::of(cluster(seed), Fault { at, span: SPAN, target: target.clone(), harm })
+            let fault = Fault { at, span: SPAN, target: target.clone(), harm };
+            Cost::of(cluster(seed, &arguments), fault).map_err(|why| format!("seed {seed}: {why}"))
         };
-        let costs = (1..=SEEDS).map(cost).collect::<Result<Vec<_>, _>>()?;
-        let columns: [fn(&Cost) -> Option<Micros>; 6] = [
-            |cost| cost.new_leader,
-            |cost| Some(cost.silence),
-            |cost| Some(cost.delivery_p99),
-            |cost| Some(cost.longest_delivery),
-            |cost| Some(cost.longest_to_victim),
-            |cost| Some(cost.longest_round),
-        ];
-        let cells = columns.map(|column| summary(costs.iter().filter_map(column).collect()));
-        println!("| {name} | {} |", cells.join(" | "));
+        let costs: Result<Vec<_>, _> = (1..=arguments.seeds).into_par_iter().map(cost).collect();
+        status = if costs.is_ok() { status } else { ExitCode::FAILURE };
+        println!("| {name} | {} |", costs.map_or_else(|failure| failure, |costs| row(&costs)));
     }
-    Ok(())
+    status
 }
 
-fn summary(mut times: Vec<Micros>) -> String {
-    times.sort_unstable();
-    let median = times.get(times.len() / 2).zip(times.last());
-    median.map_or("none".into(), |(median, worst)| format!("{}, {}", median / MS, worst / MS))
+fn row(costs: &[Cost]) -> String {
+    let columns: [fn(&Cost) -> Option<i64>; 7] = [
+        |cost| Some(cost.new_leader? / MS),
+        |cost| Some(cost.silence / MS),
+        |cost| Some(cost.delivery_p99 / MS),
+        |cost| Some(cost.longest_delivery / MS),
+        |cost| Some(cost.longest_to_victim / MS),
+        |cost| Some(cost.longest_round / MS),
+        |cost| Some(cost.moves.into()),
+    ];
+    columns.map(|column| summary(costs.iter().filter_map(column).collect())).join(" | ")
+}
+
+fn summary(mut values: Vec<i64>) -> String {
+    values.sort_unstable();
+    let median = values.get(values.len() / 2).zip(values.last());
+    median.map_or("none".into(), |(median, worst)| format!("{median}, {worst}"))
 }

@@ -27,12 +27,15 @@ pub struct Cost {
     pub longest_to_victim: Micros,
     /// The longest round, during the fault or its aftermath.
     pub longest_round: Micros,
+    /// How many times any station took a new parent, during the fault or its aftermath.
+    pub moves: u32,
 }
 
 #[derive(Default)]
 struct Seen {
     struck: BTreeSet<StationId>,
     elected_at: Option<Micros>,
+    moves: u32,
     /// When each station reached each round.
     reached: BTreeMap<StationId, Vec<(Micros, Round)>>,
 }
@@ -67,6 +70,7 @@ impl Cost {
             longest_delivery: deliveries.last().copied().unwrap_or(0),
             longest_to_victim: to_all.last().copied().unwrap_or(0),
             longest_round: periods.max().unwrap_or(0),
+            moves: seen.moves,
         };
         world.run().map(|_| cost)
     }
@@ -78,6 +82,7 @@ impl Seen {
         match what {
             Happening::Struck(..) => drop(self.struck.insert(station)),
             Happening::Event(Event::Leading(true)) => drop(self.elected_at.get_or_insert(now)),
+            Happening::Event(Event::Parent { parent: Some(_), .. }) => self.moves += 1,
             Happening::Event(Event::Applied { seal, .. }) => reach(seal.round),
             Happening::Event(Event::Restored { round, .. }) => reach(*round),
             _ => {}

@@ -57,6 +57,7 @@ pub use telemetry::{
     Timing,
 };
 pub use tree::plan::{Choice, Plan};
+pub use tree::uplink::MoveReason;
 pub use wire::decoding::Decoder;
 pub use wire::ids::{
     Digest, FragmentId, Incarnation, MS, Micros, PublicKey, Round, SECOND, Signature, StationId,

@@ -10,8 +10,8 @@ use relaywood_optim::Scale;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Digest, Entry, FragmentId, Halt, Message, PublicKey, Round, Seal, Signature, StationId, Update,
-    UpdateId, Verdict,
+    Digest, Entry, FragmentId, Halt, Message, MoveReason, PublicKey, Round, Seal, Signature,
+    StationId, Update, UpdateId, Verdict,
 };
 
 /// A connection, named by its far end and by who dialled. There is at most one of each name.
@@ -195,7 +195,7 @@ pub enum Event {
         /// The new parent.
         parent: Option<StationId>,
         /// Why.
-        reason: &'static str,
+        reason: MoveReason,
     },
     /// This station began or ceased to lead the council.
     Leading(bool),

@@ -3,7 +3,7 @@
 use super::Node;
 use crate::guard::Request;
 use crate::relay::children::Guest;
-use crate::{Link, Message, Micros, Rejection};
+use crate::{Link, Message, Micros, MoveReason, Rejection};
 
 impl Node {
     /// A connection is ready, and its far end has proved who it is.
@@ -66,7 +66,7 @@ impl Node {
             self.uplink.backoffs.add_liar(self.now, peer);
             // The edge's tallies can no longer be relied on.
             if self.uplink.parent().is_some_and(|parent| parent.station == peer) {
-                self.change_parent(None, "the parent sent something wrong");
+                self.change_parent(None, MoveReason::BadMessage);
             }
         }
     }

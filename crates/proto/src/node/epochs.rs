@@ -15,8 +15,8 @@ use crate::guard::Budgets;
 use crate::relay::children::MAX_BACKLOG;
 use crate::relay::sums::Relay;
 use crate::{
-    Chain, Event, File, Heartbeat, Link, Message, Micros, Rejection, SECOND, SealedMetadata,
-    StationId, Ticket,
+    Chain, Event, File, Heartbeat, Link, Message, Micros, MoveReason, Rejection, SECOND,
+    SealedMetadata, StationId, Ticket,
 };
 
 #[derive(Default)]
@@ -153,7 +153,7 @@ impl Node {
         sealed_metadata: SealedMetadata,
     ) -> Result<(), Rejection> {
         sealed_metadata.check(self.chain.metadata(), &*self.keys)?;
-        self.change_history(from, sealed_metadata, "the operator founded a new council")
+        self.change_history(from, sealed_metadata, MoveReason::NewCouncil)
     }
 
     /// Takes up metadata that have been checked, and drops all that came of seals which they may not have.
@@ -161,7 +161,7 @@ impl Node {
         &mut self,
         from: Option<StationId>,
         sealed_metadata: SealedMetadata,
-        reason: &'static str,
+        reason: MoveReason,
     ) -> Result<(), Rejection> {
         let stable = self.chain.stable();
         self.chain = Chain::resume(

@@ -10,7 +10,7 @@ use crate::state::replica::{Fragment, Sealed};
 use crate::tree::congestion::Route;
 use crate::{
     Amendment, Chain, EdgeId, Entry, Event, FragmentId, Halt, Link, Message, Metadata, Micros,
-    Packed, Rejection, Remainder, Round, Seal, SealedMetadata, StationId, Vector,
+    MoveReason, Packed, Rejection, Remainder, Round, Seal, SealedMetadata, StationId, Vector,
 };
 
 /// A round's whole sum, with its coded form if it came that way.
@@ -37,7 +37,7 @@ impl Node {
             return Ok(());
         }
         if round > self.chain.round() + 1 {
-            self.change_parent(None, "the parent skipped a seal");
+            self.change_parent(None, MoveReason::SkippedSeal);
             return Ok(());
         }
         let is_next = round > self.chain.round();
@@ -200,7 +200,7 @@ impl Node {
         let (signer, roster) = (seal.signer, self.chain.roster());
         if metadata.admin.leaving.contains_key(&signer) && !roster.is_trusted(signer) {
             if self.uplink.parent().is_some_and(|parent| parent.station == peer) {
-                let reason = "the parent's metadata cannot be checked yet";
+                let reason = MoveReason::UnknownSigner;
                 self.uplink.backoffs.add(self.now, peer, Some(reason));
                 self.change_parent(None, reason);
             }

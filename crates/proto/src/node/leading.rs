@@ -15,8 +15,8 @@ use crate::tree::congestion::Route;
 use crate::tree::links::PING_INTERVAL;
 use crate::tree::rebalancer::Rebalancer;
 use crate::{
-    AdminCommand, Amendment, Corruption, CouncilMessage, Event, Micros, Rejection, Report, Round,
-    SECOND, Seal, StationId,
+    AdminCommand, Amendment, Corruption, CouncilMessage, Event, Micros, MoveReason, Rejection,
+    Report, Round, SECOND, Seal, StationId,
 };
 
 /// A station whose trainer has given no norm this long after it could start is taken to be only a relay.
@@ -258,7 +258,7 @@ impl Node {
             });
             self.effects.event(Event::Leading(term.is_some()));
             if term.is_some() {
-                self.change_parent(None, "this station leads the council");
+                self.change_parent(None, MoveReason::Leading);
             } else {
                 // Entries that still wait are of no use, and may be why we no longer lead.
                 self.links.hang_up_backlogged(self.now, &mut self.effects);

@@ -9,8 +9,8 @@ use crate::pacing::schedule::Recent;
 use crate::relay::sums::Source;
 use crate::wire::ids::{micros, seconds};
 use crate::{
-    Chain, Entry, Flush, FragmentId, Layout, MS, Micros, Output, Relaying, Round, RoundParams,
-    SECOND, Schedule, StationId, Ticket, Vector, View,
+    Chain, Entry, Flush, FragmentId, Layout, MS, Micros, MoveReason, Output, Relaying, Round,
+    RoundParams, SECOND, Schedule, StationId, Ticket, Vector, View,
 };
 
 /// A station leaves its parent when this many offers in a row have missed their rounds, and the
@@ -333,11 +333,7 @@ impl Node {
                 MISSING_PER_HOP * hops as Micros + micros(2.0 * self.cadence.commit_latency_s());
             if let Some(parent) = parent.filter(|_| count >= MISSES && self.now - since > patience)
             {
-                self.uplink.backoffs.add(
-                    self.now,
-                    parent,
-                    Some("offers kept missing their rounds"),
-                );
+                self.uplink.backoffs.add(self.now, parent, Some(MoveReason::LostOffers));
                 self.cadence.suspect = Some(parent);
             }
         }

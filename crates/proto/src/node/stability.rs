@@ -7,7 +7,9 @@
 use super::Node;
 use crate::state::replay::Proposal;
 use crate::tree::congestion::Route;
-use crate::{Halt, Link, Message, Rejection, Round, SECOND, Seal, SealedMetadata, StationId};
+use crate::{
+    Halt, Link, Message, MoveReason, Rejection, Round, SECOND, Seal, SealedMetadata, StationId,
+};
 
 impl Node {
     /// Takes the checkpoints forward through the seals that were logged after them.
@@ -127,7 +129,7 @@ impl Node {
             self.effects.halt(Halt::Fork { round, peer });
             return Ok(());
         }
-        self.change_history(Some(peer), theirs, "the run went on without our last seals")
+        self.change_history(Some(peer), theirs, MoveReason::Diverged)
     }
 
     /// A peer's seals go further than ours, but they are of an earlier term, so it is the one that must

@@ -4,11 +4,11 @@ use relaywood_optim::Sample;
 
 use super::Node;
 use crate::relay::children::{Child, MARGIN};
-use crate::tree::uplink::{BETTER_PLACE, Situation};
+use crate::tree::uplink::Situation;
 use crate::wire::message::{MAX_DEPTH, MAX_REPORTED};
 use crate::{
-    EdgeId, Event, Heartbeat, Link, Message, Micros, Ping, Plan, Rejection, Report, Round, Row,
-    SECOND, Schedule, StationId,
+    EdgeId, Event, Heartbeat, Link, Message, Micros, MoveReason, Ping, Plan, Rejection, Report,
+    Round, Row, SECOND, Schedule, StationId,
 };
 
 /// A partly trusted station is not believed to wait much longer for its seals than its parent does.
@@ -215,7 +215,7 @@ impl Node {
         }
     }
 
-    pub(super) fn change_parent(&mut self, to: Option<StationId>, reason: &'static str) {
+    pub(super) fn change_parent(&mut self, to: Option<StationId>, reason: MoveReason) {
         if let Some(old) = self.uplink.parent() {
             self.links.ping_soon(old.station);
         }
@@ -227,7 +227,7 @@ impl Node {
         let trusted = self.chain.roster().is_trusted(self.me);
         let to_leader =
             heartbeat.is_some_and(|heartbeat| heartbeat.rooted && heartbeat.path.len() == 1);
-        self.relay.forget_parent(trusted && to_leader && reason != BETTER_PLACE);
+        self.relay.forget_parent(trusted && to_leader && reason != MoveReason::BetterPlace);
         if let Some(parent) = self.uplink.attach(self.now, to) {
             let attach = Message::Attach { edge: parent.edge, round: self.chain.round() };
             self.effects.send(Link::Out(parent.station), attach);

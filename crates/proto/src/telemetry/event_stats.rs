@@ -4,8 +4,7 @@ use std::collections::BTreeMap;
 
 use super::millis;
 use super::notes::Repair;
-use crate::tree::uplink::BETTER_PLACE;
-use crate::{Event, Micros, Round, StationId, UpdateId};
+use crate::{Event, Micros, MoveReason, Round, StationId, UpdateId};
 
 /// How one of a station's own updates fared.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -52,7 +51,7 @@ pub(crate) struct EventStats {
     sealed_at: Micros,
     parent: Option<StationId>,
     /// The parent that was lost since the last seal, and why.
-    lost: Option<(StationId, &'static str)>,
+    lost: Option<(StationId, MoveReason)>,
 }
 
 impl EventStats {
@@ -69,13 +68,13 @@ impl EventStats {
             Event::Parent { parent, reason } => {
                 let old = std::mem::replace(&mut self.parent, parent);
                 // Moving about before the first seal, or back to the plan, mends nothing.
-                let is_loss = self.sealed_at > 0 && reason != BETTER_PLACE;
+                let is_loss = self.sealed_at > 0 && reason != MoveReason::BetterPlace;
                 self.lost = self.lost.or(old.filter(|_| is_loss).map(|old| (old, reason)));
             }
             Event::Applied { .. } => {
                 let silence_ms = millis(now - std::mem::replace(&mut self.sealed_at, now));
                 let (from, reason) = self.lost.take()?;
-                return Some(Repair { from, to: self.parent, reason: reason.into(), silence_ms });
+                return Some(Repair { from, to: self.parent, reason, silence_ms });
             }
             _ => {}
         }

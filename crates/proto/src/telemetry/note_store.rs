@@ -96,10 +96,11 @@ impl NoteStore {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Repair;
+    use crate::{MoveReason, Repair};
 
     fn aged(station: u32, age_ms: u32, silence_ms: u32) -> AgedNote {
-        let repair = Repair { from: StationId(0), to: None, reason: String::new(), silence_ms };
+        let repair =
+            Repair { from: StationId(0), to: None, reason: MoveReason::Silent, silence_ms };
         AgedNote { station: StationId(station), age_ms, note: Note::Repair(repair) }
     }
 

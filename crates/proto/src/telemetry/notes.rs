@@ -3,9 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::curve::Curve;
-use crate::StationId;
-
-const MAX_REASON_LEN: usize = 100;
+use crate::{MoveReason, StationId};
 
 /// How a station is doing, from best to worst.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -85,7 +83,7 @@ pub struct Repair {
     /// Its new parent, or none if it leads.
     pub to: Option<StationId>,
     /// Why it left.
-    pub reason: String,
+    pub reason: MoveReason,
     /// From the last seal before to the first one after.
     pub silence_ms: u32,
 }
@@ -152,13 +150,11 @@ pub enum TelemetryMessage {
 }
 
 impl TelemetryMessage {
-    /// Whether it is fit to be kept, summed, and printed on a terminal.
+    /// Whether it is fit to be kept and summed.
     pub(crate) fn is_sane(&self) -> bool {
         let sane = |aged: &AgedNote| match &aged.note {
             Note::StationMetrics(metrics) => metrics.loss.is_finite(),
-            Note::Repair(Repair { reason, .. }) => {
-                reason.len() <= MAX_REASON_LEN && !reason.contains(char::is_control)
-            }
+            Note::Repair(_) => true,
         };
         match self {
             TelemetryMessage::Inward { notes, .. } => notes.iter().all(sane),

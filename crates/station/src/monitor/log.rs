@@ -49,9 +49,9 @@ impl Logger {
     pub fn note(&mut self, shared: &Shared, event: &Event) {
         match event {
             Event::Parent { parent: Some(parent), reason } => {
-                info!(parent = parent.0, reason, "took a parent");
+                info!(parent = parent.0, %reason, "took a parent");
             }
-            Event::Parent { parent: None, reason } => info!(reason, "has no parent"),
+            Event::Parent { parent: None, reason } => info!(%reason, "has no parent"),
             Event::Halted(cause) => error!(cause = cause.name(), "halted: {cause}"),
             Event::Leading(true) => info!("leads the council"),
             Event::Leading(false) => info!("no longer leads the council"),

@@ -61,7 +61,9 @@ impl Meters {
             Event::Settled { outcome: Some((_, verdict)), .. } => {
                 self.settled.with_label_values(&[verdict.name()]).inc();
             }
-            Event::Parent { reason, .. } => self.parent_changes.with_label_values(&[reason]).inc(),
+            Event::Parent { reason, .. } => {
+                self.parent_changes.with_label_values(&[reason.to_string()]).inc()
+            }
             _ => {}
         }
     }

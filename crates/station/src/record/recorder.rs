@@ -96,7 +96,7 @@ impl Recorder {
             Event::Stepped { round, moved } => Fact::Stepped { round, moved },
             Event::Restored { round, from } => Fact::Restored { round, from },
             Event::Abandoned { stable } => Fact::Abandoned { stable },
-            Event::Parent { parent, reason } => Fact::Parent { parent, reason: reason.to_owned() },
+            Event::Parent { parent, reason } => Fact::Parent { parent, reason: reason.to_string() },
             Event::Leading(leading) => Fact::Leading(leading),
             Event::Halted(cause) => Fact::Trouble(format!("halted: {cause}")),
             Event::Rejected { peer, reason } => {

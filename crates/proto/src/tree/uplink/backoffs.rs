@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::{Micros, SECOND, StationId};
+use crate::{Micros, MoveReason, SECOND, StationId};
 
 /// How long a station stays away. It doubles each time that it has to leave the same parent again.
 const FIRST_SPELL: Micros = 5 * SECOND;
@@ -16,7 +16,7 @@ pub(super) struct ParentBackoff {
     until: Micros,
     count: u32,
     /// What the station was caught doing. There is nothing if it was only silent or slow.
-    pub fault: Option<&'static str>,
+    pub fault: Option<MoveReason>,
 }
 
 #[derive(Default)]
@@ -24,7 +24,7 @@ pub(crate) struct ParentBackoffs(BTreeMap<StationId, ParentBackoff>);
 
 impl ParentBackoffs {
     /// Avoids `station` for a while. With a `fault`, even when there is no other parent at hand.
-    pub fn add(&mut self, now: Micros, station: StationId, fault: Option<&'static str>) {
+    pub fn add(&mut self, now: Micros, station: StationId, fault: Option<MoveReason>) {
         self.0.retain(|_, back_off| now < back_off.until + FORGET_AFTER);
         let back_off =
             self.0.entry(station).or_insert(ParentBackoff { until: now, count: 0, fault });
@@ -37,7 +37,7 @@ impl ParentBackoffs {
 
     /// Avoids a station that has sent something wrong.
     pub fn add_liar(&mut self, now: Micros, station: StationId) {
-        self.add(now, station, Some("the parent sent something wrong"));
+        self.add(now, station, Some(MoveReason::BadMessage));
         self.prolong(now, station);
     }
 

@@ -1,15 +1,15 @@
 //! Deciding whether a candidate's answer is good enough to move to it.
 
-use super::{BETTER_PLACE, Candidate, DESPERATE, Parent, Situation, Trouble, Uplink};
+use super::{Candidate, DESPERATE, Parent, Situation, Trouble, Uplink};
 use crate::tree::links::{Answer, Links, PING_INTERVAL};
-use crate::{MS, Micros, SECOND, StationId};
+use crate::{MS, Micros, MoveReason, SECOND, StationId};
 
 /// How long a partly trusted station stays with a fallback before it goes back to a better place.
 const LEAF_STAYS: Micros = 60 * SECOND;
 
 pub(super) struct Chosen {
     pub station: StationId,
-    pub reason: &'static str,
+    pub reason: MoveReason,
     /// Whether the old parent is to be shunned.
     pub blames_parent: bool,
 }
@@ -61,29 +61,29 @@ impl Uplink {
             // A parent that withholds seals has them all, and would always look like the way out.
             let is_forgiven = !is_avoided || searched > 3 * DESPERATE;
             let (reason, blames_parent) = match trouble {
-                Some(Trouble::Orphaned) if available => ("it was the best parent in reach", false),
+                Some(Trouble::Orphaned) if available => (MoveReason::Orphaned, false),
                 Some(Trouble::Silent) if available && !doubts_own_link => {
                     self.left_silent_at = Some(now);
-                    ("the parent fell silent", true)
+                    (MoveReason::Silent, true)
                 }
                 Some(Trouble::Faulty(fault)) if available => (fault, true),
                 Some(Trouble::Stalled) if available && is_ahead && is_forgiven && !defers => {
-                    ("no seals came", true)
+                    (MoveReason::Stalled, true)
                 }
                 Some(Trouble::Stalled)
                     if available && lead > 0 && self.donors.contains(&station) =>
                 {
-                    ("it had seals that the council had lost", false)
+                    (MoveReason::LostSeals, false)
                 }
                 Some(Trouble::Stalled) if available && has_our_fragments => {
-                    ("the parent was behind our metadata", false)
+                    (MoveReason::Behind, false)
                 }
                 None if healthy && outpaces_parent => {
                     self.trailing_moves += 1;
-                    ("seals came too slowly", true)
+                    (MoveReason::Slow, true)
                 }
                 None | Some(Trouble::Stalled) if better && healthy && keeps_up && may_return => {
-                    (BETTER_PLACE, false)
+                    (MoveReason::BetterPlace, false)
                 }
                 _ => continue,
             };

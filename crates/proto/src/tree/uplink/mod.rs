@@ -14,10 +14,12 @@
 mod backoffs;
 mod candidates;
 mod choosing;
+mod reason;
 mod trouble;
 
 use self::backoffs::ParentBackoffs;
 use self::candidates::Candidate;
+pub use self::reason::MoveReason;
 use self::trouble::{Trouble, edge_ended};
 use crate::io::effects::Effects;
 use crate::tree::links::{Answer, Links, PING_INTERVAL, SLOW_PING_INTERVAL};
@@ -25,8 +27,6 @@ use crate::{Chain, Choice, EdgeId, MS, Micros, SECOND, StationId};
 
 /// After searching for this long, a station takes parents that it would otherwise pass over.
 const DESPERATE: Micros = SECOND;
-/// The one reason to move that is no sign of trouble.
-pub(crate) const BETTER_PLACE: &str = "a better place in the plan was free";
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Parent {
@@ -50,7 +50,7 @@ pub(crate) struct Situation<'a> {
 /// A decision to change parent.
 pub(crate) struct Move {
     pub to: Option<StationId>,
-    pub reason: &'static str,
+    pub reason: MoveReason,
 }
 
 pub(crate) struct Uplink {
@@ -132,7 +132,7 @@ impl Uplink {
         // A parent with no leader above it may need our seals, and cannot attach below its own child.
         let answer = self.parents_answer(links);
         if trouble == Some(Trouble::Stalled) && answer.is_some_and(Answer::is_stranded) {
-            return Some(Move { to: None, reason: "the parent was cut off, and behind us" });
+            return Some(Move { to: None, reason: MoveReason::CutOff });
         }
         if trouble == Some(Trouble::Stalled) {
             self.stalled_at = Some(now);

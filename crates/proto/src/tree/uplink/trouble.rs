@@ -3,7 +3,7 @@
 use super::{Parent, Situation, Uplink};
 use crate::io::effects::Effects;
 use crate::tree::links::{Answer, Links};
-use crate::{Link, MS, Micros, SECOND, StationId};
+use crate::{Link, MS, Micros, MoveReason, SECOND, StationId};
 
 /// A reason to look for another parent.
 #[derive(Clone, Copy, PartialEq)]
@@ -15,7 +15,7 @@ pub(super) enum Trouble {
     /// A ping is so late that the parent is taken to be dead, paused or out of reach.
     Silent,
     /// The parent was caught sending something wrong, or losing what we send.
-    Faulty(&'static str),
+    Faulty(MoveReason),
     /// The parent answers, but no seals come.
     Stalled,
 }
@@ -26,15 +26,15 @@ pub(super) fn edge_ended(
     parent: Parent,
     links: &Links,
     effects: &Effects,
-) -> Option<&'static str> {
+) -> Option<MoveReason> {
     let open = effects.is_open(Link::Out(parent.station));
     let Some(Answer { heartbeat, .. }) = links.answer(parent.station).filter(|_| open) else {
-        return Some("the connection closed");
+        return Some(MoveReason::Disconnected);
     };
     if heartbeat.path.contains(&me) {
-        Some("the parent's path leads back here")
+        Some(MoveReason::Cycle)
     } else if heartbeat.echo > Some(parent.since) && heartbeat.edge != Some(parent.edge) {
-        Some("the parent ended the edge")
+        Some(MoveReason::Released)
     } else {
         None
     }

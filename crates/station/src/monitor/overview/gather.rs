@@ -121,7 +121,14 @@ fn group_by_cause(now: Micros, mut repairs: Vec<(StationId, (Micros, Repair))>) 
             }
             None => {
                 let (stations, to) = (vec![station], Vec::from_iter(to));
-                lines.push(Repairs { ago_s, from, reason, stations, to, silence_ms });
+                lines.push(Repairs {
+                    ago_s,
+                    from,
+                    reason: reason.to_string(),
+                    stations,
+                    to,
+                    silence_ms,
+                });
             }
         }
     }
@@ -137,7 +144,8 @@ mod tests {
     fn children_that_lost_one_parent_together_make_one_line() {
         let repair = |station, at_s, from, silence_ms| {
             let (from, to) = (StationId(from), Some(StationId(0)));
-            let repair = Repair { from, to, reason: String::new(), silence_ms };
+            let repair =
+                Repair { from, to, reason: relaywood_proto::MoveReason::Silent, silence_ms };
             (StationId(station), (at_s * relaywood_proto::SECOND, repair))
         };
         let repairs = [

@@ -3,13 +3,16 @@
 //! If the link cannot bring one sum a round, the station would fall behind for ever, so it asks the
 //! leader for longer rounds. If it cannot take the sums to the children, the station lets them go.
 
+use crate::backoff::Backoff;
 use crate::tree::link_gauge::LinkGauge;
 use crate::{Layout, MS, Micros, SECOND};
 
 /// A seal that comes this late may only have met a busy processor.
 const NOISE: Micros = 50 * MS;
-/// How long a choked relay takes no children. It doubles if that recurs.
-const BACKOFF: Micros = 15 * SECOND;
+/// How long a choked relay takes no children.
+const BACKOFF: Backoff = Backoff::new(15 * SECOND, 240 * SECOND);
+/// How long a station goes on relaying and leading once it knows that others' links are no better.
+const CARRY_ON: Backoff = Backoff::fixed(60 * SECOND);
 
 /// How a seal came from the parent.
 #[derive(Clone, Copy, PartialEq)]
@@ -18,7 +21,6 @@ pub(crate) enum Route {
     Raft,
 }
 
-#[derive(Default)]
 pub(crate) struct Congestion {
     /// Where the links set the pace, queues are usual and fast links are few. A relay that rested would
     /// pass its children to a slower one, which would rest in turn, and the tree would fall apart.
@@ -30,14 +32,21 @@ pub(crate) struct Congestion {
     /// Whether the last seal showed a link too slow for relaying, be it ours or the parent's.
     seems_slow: bool,
     choked_since: Option<Micros>,
-    backoffs: u32,
-    backoff_until: Option<Micros>,
-    needed_until: Option<Micros>,
+    backing_off: Backoff,
+    carrying_on: Backoff,
 }
 
 impl Congestion {
     pub fn new(layout: &Layout) -> Congestion {
-        Congestion { never_backs_off: layout.fragments > 1, ..Congestion::default() }
+        Congestion {
+            never_backs_off: layout.fragments > 1,
+            gauge: LinkGauge::default(),
+            jumps: (0, 0),
+            seems_slow: false,
+            choked_since: None,
+            backing_off: BACKOFF,
+            carrying_on: CARRY_ON,
+        }
     }
 
     /// Decides whether to rest, after a seal that the plan's slowest link would have brought in `planned`.
@@ -86,20 +95,16 @@ impl Congestion {
 
     /// Takes the link to be too slow for relaying or leading.
     pub fn back_off(&mut self, now: Micros) {
-        if !self.is_backing_off(now) {
-            let recurs = self.backoff_until.is_some_and(|until| now < until + 4 * BACKOFF);
-            self.backoffs = if recurs { self.backoffs + 1 } else { 0 };
-        }
-        self.backoff_until = Some(now + (BACKOFF << self.backoffs.min(4)));
+        self.backing_off.start(now);
     }
 
     /// Others' links are no better than ours, so for a while only longer rounds can help.
     pub fn carry_on(&mut self, now: Micros) {
-        self.needed_until = Some(now + 4 * BACKOFF);
+        self.carrying_on.start(now);
     }
 
     fn may_back_off(&self, now: Micros) -> bool {
-        !self.never_backs_off && self.needed_until.is_none_or(|until| now >= until)
+        !self.never_backs_off && !self.carrying_on.is_waiting(now)
     }
 
     pub fn is_choked(&self, now: Micros) -> bool {
@@ -113,6 +118,6 @@ impl Congestion {
 
     /// Whether this station should neither relay nor lead for now.
     pub fn is_backing_off(&self, now: Micros) -> bool {
-        self.may_back_off(now) && self.backoff_until.is_some_and(|until| now < until)
+        self.may_back_off(now) && self.backing_off.is_waiting(now)
     }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use crate::backoff::Backoff;
 use crate::io::effects::Effects;
 use crate::pacing::schedule::Recent;
 use crate::{
@@ -24,6 +25,8 @@ const LINGER: Micros = 3 * SECOND;
 /// A connection that has been silent this long is dialled afresh, rather than left to TCP's back-off.
 const GIVE_UP: Micros = 3 * SECOND;
 const MAX_GAP: Micros = 2 * SECOND;
+/// The wait before dialling again.
+const REDIAL: Backoff = Backoff::new(25 * MS, 800 * MS);
 
 /// A peer's latest heartbeat.
 #[derive(Clone, Debug)]
@@ -47,7 +50,7 @@ impl Answer {
 
 #[derive(Clone, Copy, PartialEq)]
 enum State {
-    Closed { retry_at: Micros },
+    Closed,
     Dialling { since: Micros },
     Open,
 }
@@ -55,6 +58,7 @@ enum State {
 struct Peer {
     state: State,
     failures: u32,
+    redial: Backoff,
     wanted_at: Micros,
     ping_interval: Micros,
     pinged_at: Option<Micros>,
@@ -85,8 +89,9 @@ impl Links {
     /// Asks for a connection, pinged every `ping_interval`. The wish must be renewed before each `advance`.
     pub fn want(&mut self, now: Micros, id: StationId, ping_interval: Micros) {
         let peer = self.peers.entry(id).or_insert_with(|| Peer {
-            state: State::Closed { retry_at: now },
+            state: State::Closed,
             failures: 0,
+            redial: REDIAL,
             wanted_at: now,
             ping_interval,
             pinged_at: None,
@@ -126,7 +131,7 @@ impl Links {
     ) {
         self.peers.retain(|id, peer| {
             let wanted = now - peer.wanted_at < LINGER;
-            if !wanted && !matches!(peer.state, State::Closed { .. }) {
+            if !wanted && peer.state != State::Closed {
                 effects.hang_up(Link::Out(*id));
             }
             wanted
@@ -138,7 +143,7 @@ impl Links {
             }
             let wanted = peer.wanted_at == now;
             match peer.state {
-                State::Closed { retry_at } if wanted && effects.is_due(now, retry_at) => {
+                State::Closed if wanted && effects.is_due(now, peer.redial.ends_at()) => {
                     peer.state = State::Dialling { since: now };
                     effects.push(Output::Dial(id));
                 }
@@ -244,6 +249,7 @@ impl Links {
 impl Peer {
     fn note_round_trip(&mut self, now: Micros, round_trip: Micros) {
         self.failures = 0;
+        self.redial.reset();
         self.round_trips.push(now, round_trip);
         self.best = Some(self.best.map_or(round_trip, |best| best.min(round_trip)));
         let [usual, worst] = [0.5, 0.97].map(|q| self.round_trips.quantile(q).unwrap_or(0));
@@ -259,7 +265,8 @@ impl Peer {
     }
 
     fn close(&mut self, now: Micros) {
-        self.state = State::Closed { retry_at: now + ((25 * MS) << self.failures.min(5)) };
+        self.state = State::Closed;
+        self.redial.start(now);
         self.failures = self.failures.saturating_add(1);
         self.unanswered.clear();
         self.answer = None;
@@ -269,7 +276,7 @@ impl Peer {
         // Each failure allows longer, in case the path is merely slower than anything seen so far.
         let allowed = GIVE_UP * Micros::from(1 + self.failures.min(6) / 2);
         match self.state {
-            State::Closed { .. } => None,
+            State::Closed => None,
             State::Dialling { since } => Some(since + allowed),
             State::Open => Some(self.unanswered.front()? + allowed.max(2 * self.patience)),
         }

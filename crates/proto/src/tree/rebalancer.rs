@@ -1,17 +1,21 @@
 //! The leader's slow work on the tree: demoting relays that have been left, and naming sponsors.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use crate::backoff::Backoff;
 use crate::{Amendment, Chain, Micros, Plan, Report, SECOND, StationId};
 
 /// Local repair deals with shorter absences, and the plan stays as it is.
 const DEMOTE_AFTER: Micros = 12 * SECOND;
-const REINSTATE_AFTER: Micros = 90 * SECOND;
+/// How long a relay stays demoted. One that answers pings but swallows sums is tried ever more rarely.
+const BENCHED_FOR: Backoff = Backoff::new(90 * SECOND, 720 * SECOND);
 
 #[derive(Default)]
 pub(crate) struct Rebalancer {
     deserted_since: BTreeMap<StationId, Micros>,
-    demoted_since: BTreeMap<StationId, Micros>,
+    /// Who was demoted at the last review.
+    demoted: BTreeSet<StationId>,
+    backoffs: BTreeMap<StationId, Backoff>,
 }
 
 impl Rebalancer {
@@ -41,14 +45,25 @@ impl Rebalancer {
         }
         self.deserted_since = deserted_since;
 
-        self.demoted_since.retain(|relay, _| demoted.contains(relay));
-        for &relay in demoted {
-            let since = *self.demoted_since.entry(relay).or_insert(now);
-            if now - since > REINSTATE_AFTER && is_alive(relay) && !tip.is_quarantined(relay) {
-                amendments.push(Amendment::Reinstate(relay));
-            }
-        }
+        let rested = self.rested(now, demoted);
+        let fit = rested.filter(|relay| is_alive(*relay) && !tip.is_quarantined(*relay));
+        amendments.extend(fit.map(Amendment::Reinstate));
         amendments
+    }
+
+    /// Those of the `demoted` that have been so for long enough.
+    fn rested(
+        &mut self,
+        now: Micros,
+        demoted: &BTreeSet<StationId>,
+    ) -> impl Iterator<Item = StationId> {
+        self.backoffs.retain(|_, backoff| !backoff.is_forgotten(now));
+        for relay in demoted.difference(&self.demoted) {
+            self.backoffs.entry(*relay).or_insert(BENCHED_FOR).start(now);
+        }
+        self.demoted.clone_from(demoted);
+        let waits = move |backoff: &Backoff| backoff.is_waiting(now);
+        demoted.iter().copied().filter(move |relay| !self.backoffs.get(relay).is_some_and(waits))
     }
 }
 
@@ -64,4 +79,21 @@ fn sponsorships(tip: &Chain, report: &Report) -> Vec<Amendment> {
     let named = adopted.into_iter().map(|(leaf, sponsor)| Amendment::Sponsor { leaf, sponsor });
     let alarm = report.spoiled && !sponsors.is_alarmed(tip.round());
     named.chain(alarm.then_some(Amendment::Alarm)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_relay_that_fails_again_at_once_is_demoted_for_twice_as_long() {
+        let (mut rebalancer, demoted) = (Rebalancer::default(), BTreeSet::from([StationId(4)]));
+        let mut seconds_benched = |from_s: i64| {
+            assert_eq!(rebalancer.rested(from_s * SECOND, &BTreeSet::new()).count(), 0);
+            (from_s..)
+                .take_while(|at_s| rebalancer.rested(at_s * SECOND, &demoted).count() == 0)
+                .count()
+        };
+        assert_eq!([0, 110, 1000].map(&mut seconds_benched), [90, 180, 90]);
+    }
 }

@@ -2,19 +2,16 @@
 
 use std::collections::BTreeMap;
 
+use crate::backoff::Backoff;
 use crate::{Micros, MoveReason, SECOND, StationId};
 
-/// How long a station stays away. It doubles each time that it has to leave the same parent again.
-const FIRST_SPELL: Micros = 5 * SECOND;
-const MAX_DOUBLINGS: u32 = 4;
-const LONG_SPELL: Micros = 30 * SECOND;
-/// This long after a spell has ended, the next one is a first spell again.
-const FORGET_AFTER: Micros = 60 * SECOND;
+const AFTER_LEAVING: Backoff = Backoff::new(5 * SECOND, 80 * SECOND);
+/// Lying and swallowing sums are no accidents, so they earn this long at once.
+const AFTER_MISCONDUCT: Micros = 30 * SECOND;
 
 #[derive(Clone, Copy)]
 pub(super) struct ParentBackoff {
-    until: Micros,
-    count: u32,
+    backoff: Backoff,
     /// What the station was caught doing. There is nothing if it was only silent or slow.
     pub fault: Option<MoveReason>,
 }
@@ -25,14 +22,12 @@ pub(crate) struct ParentBackoffs(BTreeMap<StationId, ParentBackoff>);
 impl ParentBackoffs {
     /// Avoids `station` for a while. With a `fault`, even when there is no other parent at hand.
     pub fn add(&mut self, now: Micros, station: StationId, fault: Option<MoveReason>) {
-        self.0.retain(|_, back_off| now < back_off.until + FORGET_AFTER);
+        self.0.retain(|_, back_off| !back_off.backoff.is_forgotten(now));
+        let fault = self.get(now, station).and_then(|back_off| back_off.fault).or(fault);
         let back_off =
-            self.0.entry(station).or_insert(ParentBackoff { until: now, count: 0, fault });
-        if now >= back_off.until {
-            let until = now + (FIRST_SPELL << back_off.count.min(MAX_DOUBLINGS));
-            *back_off = ParentBackoff { until, count: back_off.count + 1, fault };
-        }
-        back_off.fault = back_off.fault.or(fault);
+            self.0.entry(station).or_insert(ParentBackoff { backoff: AFTER_LEAVING, fault });
+        back_off.backoff.start(now);
+        back_off.fault = fault;
     }
 
     /// Avoids a station that has sent something wrong.
@@ -41,16 +36,16 @@ impl ParentBackoffs {
         self.prolong(now, station);
     }
 
-    /// Lying and swallowing sums are no accidents, so they earn a long spell at once.
+    /// Stays away for longer, now that the trouble is known to have been no accident.
     pub fn prolong(&mut self, now: Micros, station: StationId) {
         self.0
             .entry(station)
-            .and_modify(|back_off| back_off.until = back_off.until.max(now + LONG_SPELL));
+            .and_modify(|back_off| back_off.backoff.extend_to(now + AFTER_MISCONDUCT));
     }
 
-    /// The spell that `station` is in now, if any.
+    /// Why `station` is avoided, if it is now.
     pub(super) fn get(&self, now: Micros, station: StationId) -> Option<ParentBackoff> {
-        self.0.get(&station).copied().filter(|back_off| now < back_off.until)
+        self.0.get(&station).copied().filter(|back_off| back_off.backoff.is_waiting(now))
     }
 }
 
@@ -59,12 +54,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_spell_doubles_when_trouble_recurs_and_is_forgotten_when_it_does_not() {
-        let (mut backoffs, parent) = (ParentBackoffs::default(), StationId(3));
-        let mut spell_s = |from_s: i64| {
-            backoffs.add(from_s * SECOND, parent, None);
-            (from_s..).take_while(|at_s| backoffs.get(at_s * SECOND, parent).is_some()).count()
+    fn a_fault_is_remembered_for_as_long_as_the_station_is_avoided() {
+        let (mut backoffs, liar) = (ParentBackoffs::default(), StationId(3));
+        backoffs.add_liar(0, liar);
+        let mut fault_after_leaving = |at_s: i64| {
+            backoffs.add(at_s * SECOND, liar, None);
+            backoffs.get(at_s * SECOND, liar).unwrap().fault
         };
-        assert_eq!([0, 10, 30, 200].map(&mut spell_s), [5, 10, 20, 5]);
+        assert_eq!([20, 40].map(&mut fault_after_leaving), [Some(MoveReason::BadMessage), None]);
     }
 }

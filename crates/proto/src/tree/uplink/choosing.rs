@@ -30,8 +30,7 @@ impl Uplink {
         let lacks_donor = !situation.whole && (current.is_none() || self.has_outrun_parent(links));
         let may_return = self.may_return(now, situation);
         let trailing_lead = self.trailing_lead(now, situation, links);
-        let doubts_own_link =
-            searched < DESPERATE && self.left_silent_at.is_some_and(|at| now - at < 3 * DESPERATE);
+        let doubts_own_link = searched < DESPERATE && self.after_silent_parent.is_waiting(now);
         // A parent that lacks the seals too is about to move, and we might pick the very one that it left.
         let is_starved = |answer: &Answer| answer.heartbeat.rooted && answer.lead < 2;
         let defers = searched < DESPERATE / 2 && self.parents_answer(links).is_some_and(is_starved);
@@ -63,7 +62,7 @@ impl Uplink {
             let (reason, blames_parent) = match trouble {
                 Some(Trouble::Orphaned) if available => (MoveReason::Orphaned, false),
                 Some(Trouble::Silent) if available && !doubts_own_link => {
-                    self.left_silent_at = Some(now);
+                    self.after_silent_parent.start(now);
                     (MoveReason::Silent, true)
                 }
                 Some(Trouble::Faulty(fault)) if available => (fault, true),
@@ -79,7 +78,7 @@ impl Uplink {
                     (MoveReason::Behind, false)
                 }
                 None if healthy && outpaces_parent => {
-                    self.trailing_moves += 1;
+                    self.after_slow_parent.start(now);
                     (MoveReason::Slow, true)
                 }
                 None | Some(Trouble::Stalled) if better && healthy && keeps_up && may_return => {
@@ -129,17 +128,15 @@ impl Uplink {
 
     /// How far ahead of us a fallback must be to show that our parent is slow. None until the edge
     /// has had time to catch up.
-    fn trailing_lead(&mut self, now: Micros, situation: &Situation, links: &Links) -> Option<i64> {
+    fn trailing_lead(&self, now: Micros, situation: &Situation, links: &Links) -> Option<i64> {
         let parent = self.parent.filter(|_| situation.whole)?;
         let round_trip = links.round_trip(parent.station)?;
-        if now - parent.since > 120 * SECOND {
-            self.trailing_moves = 0;
-        }
-        let settling = (SECOND + 4 * round_trip) << self.trailing_moves.min(6);
+        let has_settled =
+            now - parent.since > SECOND + 4 * round_trip && !self.after_slow_parent.is_waiting(now);
         // Seals that queue on our own edge would queue on any other.
         let queued = links.answer(parent.station)?.lead.max(0);
         let busy_time = situation.chain.layout().busy_time();
         let usual = 2 + (2 * round_trip + 200 * MS + 4 * busy_time) / situation.period;
-        (now - parent.since > settling).then_some(queued + usual)
+        has_settled.then_some(queued + usual)
     }
 }

@@ -21,12 +21,17 @@ use self::backoffs::ParentBackoffs;
 use self::candidates::Candidate;
 pub use self::reason::MoveReason;
 use self::trouble::{Trouble, edge_ended};
+use crate::backoff::Backoff;
 use crate::io::effects::Effects;
 use crate::tree::links::{Answer, Links, PING_INTERVAL, SLOW_PING_INTERVAL};
 use crate::{Chain, Choice, EdgeId, MS, Micros, SECOND, StationId};
 
 /// After searching for this long, a station takes parents that it would otherwise pass over.
 const DESPERATE: Micros = SECOND;
+/// If the next parent is slow too, the slow link is likely our own, and each further move waits longer.
+const AFTER_SLOW_PARENT: Backoff = Backoff::new(2 * SECOND, 64 * SECOND);
+/// If the next parent falls silent this soon, the silence is likely our own link's too.
+const AFTER_SILENT_PARENT: Backoff = Backoff::fixed(3 * SECOND);
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Parent {
@@ -67,10 +72,8 @@ pub(crate) struct Uplink {
     pub backoffs: ParentBackoffs,
     /// Stations that have seals which the council has forgotten. They are tried wherever they are.
     pub donors: Vec<StationId>,
-    /// Moves made because seals came too slowly. If they do not help, the slow link is our own.
-    trailing_moves: u32,
-    /// When we last left a parent for its silence. If the next falls silent too, that is likely our link.
-    left_silent_at: Option<Micros>,
+    after_slow_parent: Backoff,
+    after_silent_parent: Backoff,
 }
 
 impl Uplink {
@@ -84,8 +87,8 @@ impl Uplink {
             stalled_at: None,
             backoffs: ParentBackoffs::default(),
             donors: Vec::new(),
-            trailing_moves: 0,
-            left_silent_at: None,
+            after_slow_parent: AFTER_SLOW_PARENT,
+            after_silent_parent: AFTER_SILENT_PARENT,
         }
     }
 

@@ -14,6 +14,7 @@
 mod backoffs;
 mod candidates;
 mod choosing;
+mod judging;
 mod reason;
 mod trouble;
 
@@ -156,15 +157,24 @@ impl Uplink {
             links.want(now, parent.station, ping_interval);
         }
 
-        let chosen = self.choose(now, trouble, &candidates, situation, links)?;
-        if let Some(parent) = self.parent.filter(|_| chosen.blames_parent) {
-            self.backoffs.add(now, parent.station, None);
-            let had_them = self.parents_answer(links).is_some_and(|answer| answer.lead > 2);
-            if trouble == Some(Trouble::Stalled) && had_them {
-                self.backoffs.prolong(now, parent.station);
-            }
+        let (chosen, reason) = self.best_move(now, trouble, &candidates, situation, links)?;
+        self.back_off(now, reason, links);
+        Some(Move { to: Some(chosen), reason })
+    }
+
+    /// Keeps away from the parent that we are leaving, if it was to blame.
+    fn back_off(&mut self, now: Micros, reason: MoveReason, links: &Links) {
+        let Some(Parent { station, .. }) = self.parent else { return };
+        if !matches!(reason, MoveReason::BetterPlace | MoveReason::Behind) {
+            self.backoffs.add(now, station, None);
         }
-        Some(Move { to: Some(chosen.station), reason: chosen.reason })
+        let had_seals = self.parents_answer(links).is_some_and(|answer| answer.lead > 2);
+        match reason {
+            MoveReason::Stalled if had_seals => self.backoffs.prolong(now, station),
+            MoveReason::Silent => self.after_silent_parent.start(now),
+            MoveReason::Slow => self.after_slow_parent.start(now),
+            _ => {}
+        }
     }
 
     /// How long the present search has lasted. Zero if there is none.

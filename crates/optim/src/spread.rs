@@ -49,7 +49,7 @@ pub fn write<T: Send, R: Send>(
     each(len, parts, |(index, part)| work(place(index, part.len()), part))
 }
 
-/// [`write`], for two vectors of one length.
+/// [`write()`], for two vectors of one length.
 pub fn write_both<A: Send, B: Send>(
     a: &mut [A],
     b: &mut [B],

@@ -2,6 +2,7 @@
 
 use std::io::{self, Read, Write};
 use std::os::unix::net::UnixStream;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use relaywood_proto::{Genesis, Round};
@@ -12,7 +13,6 @@ use serde::{Deserialize, Serialize};
 use crate::folder::Folder;
 use crate::network::Addresses;
 use crate::scenario::Attack;
-use crate::workload::Assignment;
 
 /// The shape of the model.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -26,6 +26,13 @@ impl Shape {
     pub fn mlp(&self) -> Mlp {
         Mlp::new(self.features, &self.hidden, self.classes)
     }
+}
+
+/// The workload, as a station's process is told of it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Assignment {
+    BuiltIn { shape: Shape, data: PathBuf, batch: usize },
+    Script { socket: PathBuf },
 }
 
 /// The first thing that a station's process is told. It is the same for all of them.

@@ -3,21 +3,18 @@
 use std::net::TcpListener;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use relaywood_proto::{Genesis, Roster, Settings, Station, StationId, Trust};
 use relaywood_station::{Identity, prepare_state};
-use relaywood_task::{Synthetic, Task};
 
-use crate::control::{Briefing, Shape};
+use crate::cluster;
+use crate::control::Briefing;
 use crate::faults::Timetable;
 use crate::folder::Folder;
 use crate::network::Addresses;
+use crate::options::Options;
 use crate::scenario::{Draw, Scenario};
 use crate::workload::Workload;
-use crate::{Options, cluster};
-
-/// Every station holds several copies of the model, and they all share one machine.
-const MAX_PARAMETERS_IN_ALL: usize = 1 << 32;
 
 /// A run that is ready to start.
 pub struct Founding {
@@ -27,29 +24,6 @@ pub struct Founding {
     pub timetable: Timetable,
     /// These keep other labs off the run's addresses and out of its folder.
     _leases: (TcpListener, std::fs::File),
-}
-
-/// The scenario's data, and the model that suits it.
-pub fn load_task(scenario: &Scenario) -> Result<(Task, Shape)> {
-    let (stations, regions) = (scenario.stations.count, scenario.stations.regions);
-    let task = match &scenario.data.path {
-        Some(path) => Task::load(path, stations)?,
-        None => {
-            let (alpha, seed) = (scenario.data.alpha, scenario.seed);
-            Synthetic { stations, regions, alpha, seed }.generate()
-        }
-    };
-    let (features, classes) = (task.test.features(), task.test.classes());
-    let shape = Shape { features, hidden: scenario.model.hidden.clone(), classes };
-    let parameters = shape.mlp().parameters();
-    ensure!(
-        parameters.saturating_mul(stations) <= MAX_PARAMETERS_IN_ALL,
-        "{stations} models of {parameters} parameters will not fit on one machine; lower \
-         `model.hidden` or `stations.count`"
-    );
-    let fragments = scenario.protocol.fragments.unwrap_or(1) as usize;
-    ensure!(fragments <= parameters, "`protocol.fragments` exceeds the model's size; lower it");
-    Ok((task, shape))
 }
 
 impl Founding {

@@ -2,29 +2,23 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use relaywood_proto::{Roster, Settings};
 use relaywood_station::deploy::Architecture;
-use relaywood_task::{Dataset, Mlp, Task, shard_path};
-use serde::{Deserialize, Serialize};
+use relaywood_task::{Dataset, Mlp, Synthetic, Task, shard_path};
 
-use crate::control::{Briefing, Shape};
+use crate::control::{Assignment, Briefing, Shape};
 use crate::folder::Folder;
-use crate::founding::load_task;
 use crate::python::{Connection, Host};
 use crate::scenario::Scenario;
+
+/// Every station holds several copies of the model, and they all share one machine.
+const MAX_PARAMETERS_IN_ALL: usize = 1 << 32;
 
 /// The workload, as the lab itself holds it.
 pub enum Workload {
     BuiltIn { task: Task, shape: Shape, data: PathBuf },
     Script { host: Host, architecture: Architecture },
-}
-
-/// The workload, as a station's process is told of it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Assignment {
-    BuiltIn { shape: Shape, data: PathBuf, batch: usize },
-    Script { socket: PathBuf },
 }
 
 /// Whatever takes a station's gradients.
@@ -153,4 +147,27 @@ impl Gradients {
             }
         })
     }
+}
+
+/// The scenario's data, and the model that suits it.
+fn load_task(scenario: &Scenario) -> Result<(Task, Shape)> {
+    let (stations, regions) = (scenario.stations.count, scenario.stations.regions);
+    let task = match &scenario.data.path {
+        Some(path) => Task::load(path, stations)?,
+        None => {
+            let (alpha, seed) = (scenario.data.alpha, scenario.seed);
+            Synthetic { stations, regions, alpha, seed }.generate()
+        }
+    };
+    let (features, classes) = (task.test.features(), task.test.classes());
+    let shape = Shape { features, hidden: scenario.model.hidden.clone(), classes };
+    let parameters = shape.mlp().parameters();
+    ensure!(
+        parameters.saturating_mul(stations) <= MAX_PARAMETERS_IN_ALL,
+        "{stations} models of {parameters} parameters will not fit on one machine; lower \
+         `model.hidden` or `stations.count`"
+    );
+    let fragments = scenario.protocol.fragments.unwrap_or(1) as usize;
+    ensure!(fragments <= parameters, "`protocol.fragments` exceeds the model's size; lower it");
+    Ok((task, shape))
 }

@@ -11,10 +11,12 @@ use anyhow::{Context, Result};
 use serde::Serialize;
 
 use crate::baselines::{Baselines, MARGIN, Outcome};
+use crate::experiment;
 use crate::founding::Founding;
+use crate::options::Options;
+use crate::report::Report;
 use crate::run::{Curve, time_to_stay};
 use crate::scenario::Scenario;
-use crate::{Options, Report, run_founded};
 use rival::{Course, Trial};
 pub use series::Series;
 
@@ -83,7 +85,7 @@ fn race(scenario: &Scenario, out: &Path, tell: impl Fn(&dyn fmt::Display)) -> Re
     let (task, mlp) = (founding.workload.built_in()).context(
         "a race needs the baselines, which a script has not; use `[model]` and `[data]`",
     )?;
-    let ours = run_founded(scenario, &options, &founding)?;
+    let ours = experiment::run_founded(scenario, &options, &founding)?;
     tell(&ours);
     let baselines = Baselines::new(scenario, task, mlp.clone());
     let mark = baselines.synchronous(scenario.baseline_steps()).accuracy - MARGIN;
@@ -94,7 +96,7 @@ fn race(scenario: &Scenario, out: &Path, tell: impl Fn(&dyn fmt::Display)) -> Re
     let chosen = rival::dependable(&trials, mark);
     let options = Options { baseline: false, ..Options::new(out.join("synchronous")) };
     let rival = in_lockstep(scenario, &founding, &ours, chosen);
-    let theirs = crate::run(&rival, &options)?;
+    let theirs = experiment::run(&rival, &options)?;
     tell(&theirs);
     let synchronous_step_s = theirs.sweep_s();
     // When its time is up, our own rules take over for the drain. That is not held against it.

@@ -18,10 +18,11 @@ use crate::baselines::{Baselines, MARGIN, Outcome};
 use crate::clock::seconds;
 use crate::folder::Folder;
 use crate::founding::Founding;
+use crate::history;
+use crate::options::Options;
 use crate::run::{Curve, Footprint, Observed, time_to_stay};
 use crate::scenario::Scenario;
 use crate::stats::Spread;
-use crate::{Options, history};
 
 /// Below this share of the stations' speeds, the machine is measured and not the protocol.
 const BUSY_PACE: f64 = 0.95;

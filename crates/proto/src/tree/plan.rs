@@ -189,3 +189,6 @@ impl Plan {
         stations.map(|id| Choice::Station(*id)).chain([Choice::Council]).collect()
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -339,3 +339,49 @@ impl SharedCoding {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PERIOD: Micros = 100 * MS;
+
+    /// A guest whose pings and parcels took each `(ping, parcel)` by our clock, for so many beats.
+    fn guest(spells: &[(usize, (Micros, Micros))]) -> Guest {
+        let mut guest = Guest::default();
+        let delays = spells.iter().flat_map(|(beats, delays)| vec![*delays; *beats]);
+        for (now, (ping, parcel)) in (0..).step_by(PING_INTERVAL as usize).zip(delays) {
+            guest.note_ping(now, now - ping);
+            guest.note_parcel(now, now - parcel);
+        }
+        guest
+    }
+
+    /// How long before our own deadline the guest is told to send.
+    fn head_start(guest: &Guest, period: Micros) -> Micros {
+        let ours = Schedule { round: Round(1), at: 0, period, quickening: None };
+        -guest.schedule(ours, &Layout::new(&[[8, 1]], 1), 100.0).unwrap().at
+    }
+
+    #[test]
+    fn a_deadline_allows_for_a_parcel_being_slower_than_a_ping() {
+        let early = head_start(&guest(&[(100, (10 * MS, 50 * MS))]), PERIOD);
+        assert!((50 * MS..70 * MS).contains(&early), "{early}");
+    }
+
+    /// A guest that aimed beyond the horizon would send no parcel that could correct the figure.
+    #[test]
+    fn parcels_that_seem_to_take_a_minute_move_a_deadline_by_two_seconds_at_most() {
+        let early = head_start(&guest(&[(100, (0, 60 * SECOND))]), SECOND);
+        assert!(early <= 2 * SECOND + 2 * MARGIN, "{early}");
+    }
+
+    #[test]
+    fn a_deadline_follows_a_jump_of_our_clock_within_a_second() {
+        let jump = 20 * SECOND;
+        let guest = guest(&[(100, (10 * MS, 10 * MS)), (10, (jump + 10 * MS, jump + 10 * MS))]);
+        assert!(guest.parcel_extras.allowance() < Some(10 * MS), "parcels seem slower than pings");
+        let early = head_start(&guest, PERIOD) - jump;
+        assert!((0..=MOST_SPARE + MARGIN).contains(&(early - 10 * MS)), "{early}");
+    }
+}

@@ -1,97 +1,118 @@
 //! The choice of a parent, as a pure function.
 //!
-//! The candidates pass a filter, and those that remain are scored, as is the present parent. The station
-//! moves only to one that outscores its parent, and the reason is the first part of the score that differs.
+//! The candidates pass a filter, and the rest are scored. The station moves to the best of them if it
+//! outscores the present parent. The reason for the move is the first part of the score that differs.
 
 use std::cmp::Reverse;
 
 use super::DESPERATE;
+use crate::tree::links::PING_INTERVAL;
 use crate::{Micros, MoveReason};
 
-pub(super) fn x(name: &str) -> bool {
-    static V: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("X").unwrap_or_default());
-    V.split(',').any(|v| v == name)
-}
+/// Seals reach some stations a moment before others, so a smaller lead than this shows nothing.
+pub(super) const CLEAR_LEAD: i64 = 2;
 
 /// How things stand with the present parent.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Standing {
-    /// Why the parent is of no use at all, if so.
+    /// Why any other parent would be better, if that is so.
     pub failed: Option<MoveReason>,
-    /// How many rounds ahead of us a candidate must be to be worth a move, and what that would show.
+    /// How many rounds ahead of us a candidate must be to be worth a move, and what such a lead shows.
     pub margin: Option<(i64, MoveReason)>,
-    /// The parent's place among the candidates. A sound one at an earlier place is worth a move.
+    /// A sound candidate is worth a move if its place in the plan comes before this.
     pub place: usize,
-    /// How long the station has been looking for another parent.
-    pub searched: Micros,
+    /// For how long we have been looking for another parent. None while all is well.
+    pub searched: Option<Micros>,
+    /// Whether we lack fragments. Only a station that has reached our metadata can send them.
+    pub lacks_fragments: bool,
 }
 
-/// What is known of a candidate that has answered, serves, and is no descendant of ours.
+/// A station that could be our parent: it answers, takes children, and is no descendant of ours.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Prospect {
-    /// Its place among the candidates. A last resort has none.
+    /// Its place among our choices in the plan. A last resort has none.
     pub place: Option<usize>,
-    /// How many rounds it has stayed ahead of us.
+    /// How many rounds it is ahead of us.
     pub lead: i64,
-    /// It has a path to the leader, and room on its link.
-    pub sound: bool,
-    pub keeps_up: bool,
+    /// Whether it has a path to the leader.
     pub rooted: bool,
-    /// Its answer came late. If both it and the parent are late, the trouble is likely at our end.
+    /// Whether its link is too slow for more children.
+    pub congested: bool,
+    /// Whether it answered late. If the parent does too, the trouble is likely at our end.
     pub late: bool,
-    /// We had to leave it a short while ago.
-    pub backoffs: bool,
-    /// We caught it at fault.
-    pub faulty: bool,
+    pub past: Past,
 }
 
+/// What happened when a station was last our parent, unless its back-off has ended.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Past {
+    Clean,
+    /// It was silent or slow.
+    Left,
+    /// It lied, or lost what we sent.
+    Faulty,
+}
+
+/// Each part matters only if those before it are equal.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Score {
     works: bool,
-    ahead: bool,
+    is_ahead: bool,
     place: Reverse<usize>,
 }
 
+/// The candidate to move to, and why. Of equals, the parent comes first, and then the first in the list.
 pub(super) fn choose<T>(
-    parent: &Standing,
+    standing: &Standing,
     candidates: impl Iterator<Item = (T, Prospect)>,
 ) -> Option<(T, MoveReason)> {
-    let to_beat =
-        Score { works: parent.failed.is_none(), ahead: false, place: Reverse(parent.place) };
+    let parent =
+        Score { works: standing.failed.is_none(), is_ahead: false, place: Reverse(standing.place) };
     let (chosen, score) = candidates
-        .filter(|(_, one)| one.hold_off(parent).is_some_and(|wait| parent.searched >= wait))
-        .map(|(id, one)| (id, one.score(parent)))
-        .min_by_key(|(_, score)| Reverse(*score))
-        .filter(|(_, score)| *score > to_beat)?;
-    let outrun = parent.margin.filter(|_| score.ahead).map(|(_, reason)| reason);
-    Some((chosen, parent.failed.or(outrun).unwrap_or(MoveReason::BetterPlace)))
+        .filter(|(_, prospect)| prospect.is_eligible(standing))
+        .map(|(station, prospect)| (station, prospect.score(standing)))
+        .filter(|(_, score)| *score > parent)
+        .min_by_key(|(_, score)| Reverse(*score))?;
+    let outrun = standing.margin.filter(|_| score.is_ahead).map(|(_, reason)| reason);
+    Some((chosen, standing.failed.or(outrun).unwrap_or(MoveReason::BetterPlace)))
 }
 
 impl Prospect {
-    fn hold_off(&self, parent: &Standing) -> Option<Micros> {
-        let orphan = parent.failed == Some(MoveReason::Orphaned);
-        if self.faulty && !orphan {
-            return None;
-        }
-        let fed = self.rooted && self.lead >= 2;
-        let one = x("one");
-        let waits = [
-            (!self.sound, 1),
-            (self.place.is_none() && (!fed || x("nofed")), DESPERATE),
-            (self.late && !orphan && !x("nolate"), if one { DESPERATE } else { 2 * DESPERATE }),
-            (self.backoffs, if one || parent.failed.is_some() { DESPERATE } else { 3 * DESPERATE }),
-            (self.faulty, DESPERATE * 13 / 10),
-        ];
-        Some(waits.iter().filter(|w| w.0).map(|w| w.1).max().unwrap_or(0))
+    fn is_sound(&self) -> bool {
+        self.rooted && !self.congested && self.past == Past::Clean
     }
 
-    fn score(&self, parent: &Standing) -> Score {
-        let ahead = parent.margin.is_some_and(|(margin, _)| self.lead >= margin);
-        let place = self
-            .place
-            .filter(|_| self.sound && self.keeps_up && !self.backoffs)
-            .unwrap_or(usize::MAX);
-        Score { works: true, ahead, place: Reverse(place) }
+    /// The more there is against a candidate, the longer a search must have lasted before it is taken.
+    fn is_eligible(&self, standing: &Standing) -> bool {
+        let is_orphan = standing.failed == Some(MoveReason::Orphaned);
+        let searched_for = |time| standing.searched >= Some(time);
+        // A member that hears seals when we do not is worth having at once: the leader may be at fault.
+        let is_stopgap = self.place.is_none() && !(self.rooted && self.lead >= CLEAR_LEAD);
+        // With no leader anywhere, newer metadata still say who has to be asked for one.
+        let has_something = self.rooted || self.lead > 0 || standing.lacks_fragments;
+        if is_stopgap && !has_something {
+            false
+        } else if self.past == Past::Faulty {
+            // It is better than no parent, once the last resorts have had time to answer.
+            is_orphan && searched_for(DESPERATE + 3 * PING_INTERVAL)
+        } else if is_stopgap || self.past == Past::Left || self.late && !is_orphan {
+            searched_for(DESPERATE)
+        } else {
+            self.is_sound() || standing.searched.is_some()
+        }
+    }
+
+    fn score(&self, standing: &Standing) -> Score {
+        let keeps_up = self.lead >= if standing.lacks_fragments { 0 } else { -CLEAR_LEAD };
+        Score {
+            works: true,
+            is_ahead: standing.margin.is_some_and(|(margin, _)| self.lead >= margin),
+            place: Reverse(
+                self.place.filter(|_| self.is_sound() && keeps_up).unwrap_or(usize::MAX),
+            ),
+        }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,78 +1,103 @@
 //! What the pings and the metadata says of the parent and the candidates, in the round parameters that `choosing` takes.
 
-use super::choosing::{Prospect, Standing, choose, x};
+use super::choosing::{CLEAR_LEAD, Past, Prospect, Standing};
 use super::{Candidate, DESPERATE, Parent, Situation, Trouble, Uplink};
 use crate::tree::links::{Answer, Links};
-use crate::{MS, Micros, MoveReason, SECOND, StationId};
+use crate::{MS, Micros, MoveReason, SECOND};
 
 /// How long a partly trusted station stays with a fallback before it goes back to a better place.
 const LEAF_STAYS: Micros = 60 * SECOND;
 
 impl Uplink {
-    /// The candidate to move to, if any, and why.
-    pub(super) fn best_move(
+    /// How things stand with the parent. None if it is too soon to say.
+    pub(super) fn standing(
         &self,
         now: Micros,
         trouble: Option<Trouble>,
         candidates: &[Candidate],
         situation: &Situation,
         links: &Links,
-    ) -> Option<(StationId, MoveReason)> {
-        let current = self.parent.map(|parent| parent.station);
-        let searched = self.searched(now);
-        let lacks_donor = !situation.whole && (current.is_none() || self.has_outrun_parent(links));
-        let doubts =
-            searched < DESPERATE && self.after_silent_parent.is_waiting(now) && !x("nodoubt");
-        let is_starved = |answer: &Answer| answer.heartbeat.rooted && answer.lead < 2;
-        let defers = searched < DESPERATE / 2
-            && self.parents_answer(links).is_some_and(is_starved)
-            && !x("nodefer");
+    ) -> Option<Standing> {
+        let doubts_own_link =
+            self.searched(now) < DESPERATE && self.after_silent_parent.is_waiting(now);
         let (failed, margin) = match trouble {
             Some(Trouble::Late) => return None,
-            Some(Trouble::Silent) if doubts => return None,
-            Some(Trouble::Orphaned) => (Some(MoveReason::Orphaned), None),
+            Some(Trouble::Silent) if doubts_own_link => return None,
             Some(Trouble::Silent) => (Some(MoveReason::Silent), None),
+            Some(Trouble::Orphaned) => (Some(MoveReason::Orphaned), None),
             Some(Trouble::Faulty(fault)) => (Some(fault), None),
-            Some(Trouble::Stalled) if lacks_donor => (None, Some((0, MoveReason::Behind))),
-            Some(Trouble::Stalled) if defers => (None, None),
-            Some(Trouble::Stalled) => (None, Some((2, MoveReason::Stalled))),
+            Some(Trouble::Stalled) => (None, self.margin_in_stall(now, situation, links)),
             None => (
                 None,
                 self.trailing_lead(now, situation, links).map(|lead| (lead, MoveReason::Slow)),
             ),
         };
-        let place = candidates.iter().position(|one| Some(one.station) == current);
-        let place = if self.may_return(now, situation) { place.unwrap_or(usize::MAX) } else { 0 };
-        let standing = Standing { failed, margin, place, searched };
+        let parent = self.parent.map(|parent| parent.station);
+        let place = candidates.iter().position(|candidate| Some(candidate.station) == parent);
+        Some(Standing {
+            failed,
+            margin,
+            place: if self.may_return(now, situation) { place.unwrap_or(usize::MAX) } else { 0 },
+            searched: trouble.map(|_| self.searched(now)),
+            lacks_fragments: !situation.whole,
+        })
+    }
 
-        let prospects = candidates.iter().enumerate().filter_map(|(place, candidate)| {
-            let station = candidate.station;
-            let answer = links.answer(station).filter(|answer| !answer.is_stranded())?;
-            let heartbeat = &answer.heartbeat;
-            let fit = heartbeat.serving
-                && !heartbeat.path.contains(&self.me)
-                && !links.is_silent(now, station);
-            let fresh = answer.at
-                >= self.searching_since.unwrap_or(self.stalled_at.map_or(Micros::MIN, |at| at + 1));
-            let of_use = !candidate.last_resort
-                || heartbeat.rooted
-                || answer.lead > 0
-                || lacks_donor
-                || x("anyuse");
-            let back_off = self.backoffs.get(now, station);
-            let prospect = Prospect {
-                place: (!candidate.last_resort).then_some(place),
-                lead: answer.lead.min(answer.lead_before),
-                sound: heartbeat.rooted && !heartbeat.congested,
-                keeps_up: answer.lead >= if situation.whole { -2 } else { 0 },
-                rooted: heartbeat.rooted,
-                late: !answer.prompt,
-                backoffs: back_off.is_some(),
-                faulty: back_off.is_some_and(|back_off| back_off.fault.is_some()),
-            };
-            (fit && fresh && of_use && current != Some(station)).then_some((station, prospect))
-        });
-        choose(&standing, prospects)
+    /// What the latest answer of the candidate at `place` says. None if it cannot be our new parent.
+    pub(super) fn prospect(
+        &self,
+        now: Micros,
+        place: usize,
+        Candidate { station, last_resort }: Candidate,
+        links: &Links,
+    ) -> Option<Prospect> {
+        let answer = links.answer(station).filter(|answer| !answer.is_stranded())?;
+        let heartbeat = &answer.heartbeat;
+        let is_fit = heartbeat.serving
+            && !heartbeat.path.contains(&self.me)
+            && !links.is_silent(now, station);
+        // Whatever hit the parent may have hit this station too, so an answer from before will not do.
+        // And after a stall, an old lead is no sign that a parent which has recovered is slow.
+        let is_news = match self.searching_since {
+            Some(since) => answer.at >= since,
+            None => Some(answer.at) > self.stalled_at,
+        };
+        let is_parent = self.parent.is_some_and(|parent| parent.station == station);
+        (is_fit && is_news && !is_parent).then(|| Prospect {
+            place: (!last_resort).then_some(place),
+            // A clear lead counts only once two answers in a row have shown it.
+            lead: answer.lead.min(answer.lead_before.max(CLEAR_LEAD - 1)),
+            rooted: heartbeat.rooted,
+            congested: heartbeat.congested,
+            late: !answer.prompt,
+            past: match self.backoffs.get(now, station).map(|back_off| back_off.fault) {
+                None => Past::Clean,
+                Some(None) => Past::Left,
+                Some(Some(_)) => Past::Faulty,
+            },
+        })
+    }
+
+    /// How far ahead of us a candidate must be to be worth a move while no seals come.
+    fn margin_in_stall(
+        &self,
+        now: Micros,
+        situation: &Situation,
+        links: &Links,
+    ) -> Option<(i64, MoveReason)> {
+        let is_starved = |answer: &Answer| answer.heartbeat.rooted && answer.lead < CLEAR_LEAD;
+        if !situation.whole && self.has_outrun_parent(links) {
+            Some((0, MoveReason::Behind))
+        } else if !self.donors.is_empty() {
+            Some((1, MoveReason::LostSeals))
+        } else if self.searched(now) < DESPERATE / 2
+            && self.parents_answer(links).is_some_and(is_starved)
+        {
+            // A parent that lacks the seals too is about to move, and we might pick the one that it left.
+            None
+        } else {
+            Some((CLEAR_LEAD, MoveReason::Stalled))
+        }
     }
 
     /// Whether to leave a working parent for a better place in the plan. A partly trusted station has

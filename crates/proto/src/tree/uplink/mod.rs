@@ -8,8 +8,10 @@
 //! | --- | --- |
 //! | `trouble` | is anything wrong with the parent? |
 //! | `candidates` | which stations should be connected and pinged? |
-//! | `choosing` | has any of them answered well enough to move to? |
+//! | `judging` | what do their answers say, and how good must one be? |
+//! | `choosing` | which of them, if any, is better than the parent? |
 //! | `backoffs` | which stations did we have to leave lately? |
+//! | `reason` | why did we move? |
 
 mod backoffs;
 mod candidates;
@@ -157,7 +159,11 @@ impl Uplink {
             links.want(now, parent.station, ping_interval);
         }
 
-        let (chosen, reason) = self.best_move(now, trouble, &candidates, situation, links)?;
+        let standing = self.standing(now, trouble, &candidates, situation, links)?;
+        let prospects = candidates.iter().enumerate().filter_map(|(place, candidate)| {
+            Some((candidate.station, self.prospect(now, place, *candidate, links)?))
+        });
+        let (chosen, reason) = choosing::choose(&standing, prospects)?;
         self.back_off(now, reason, links);
         Some(Move { to: Some(chosen), reason })
     }
@@ -165,7 +171,7 @@ impl Uplink {
     /// Keeps away from the parent that we are leaving, if it was to blame.
     fn back_off(&mut self, now: Micros, reason: MoveReason, links: &Links) {
         let Some(Parent { station, .. }) = self.parent else { return };
-        if !matches!(reason, MoveReason::BetterPlace | MoveReason::Behind) {
+        if !matches!(reason, MoveReason::BetterPlace | MoveReason::Behind | MoveReason::LostSeals) {
             self.backoffs.add(now, station, None);
         }
         let had_seals = self.parents_answer(links).is_some_and(|answer| answer.lead > 2);

@@ -6,8 +6,8 @@ Three early seeds forked a run or were about to: one showed a limit that had not
 were bugs. The rest stopped or starved
 a cluster for good, or for longer than the 60 s allowed. Most needed two or three faults at once.
 
-Each seed below failed at the time. The ordinary ones that were fixed are in `crates/sim/tests/seeds.rs`,
-though they take other courses now. The [upheavals](../docs/simulator.md#the-world) were added after 3214, because
+Each seed below failed at the time. They take other courses now, so [directed tests](pinned-seeds.md)
+have replaced them. The [upheavals](../docs/simulator.md#the-world) were added after 3214, because
 ordinary seeds so seldom move a seat among old disks. Their first 20,000 gave four panics and a fork. After
 the fixes, 30,000 of them passed at 7ab3af8, and so did ordinary seeds 200,000 to 229,999.
 
@@ -137,7 +137,7 @@ A reviewer found one more by hand. If a lone voter is first promoted and then de
 far behind with the founding roster, that successor never catches up. The run goes on under the demoted leader.
 
 **A pinned seed proves less than a directed test.** It takes a new course with each change, and may no longer reach the bug
-that it once found. Most of the fixes in the section before this have only such a seed behind them.
+that it once found. [We measured that](pinned-seeds.md), and list there the fixes that have no test of their own.
 
 ## Where the simulator was wrong
 

@@ -21,6 +21,7 @@ are from the code of the time. [results.md](results.md) has the latest ones.
 - [a-slow-leader.md](a-slow-leader.md): a slow disk or link at the centre, and where a failover's time goes
 - [slow-links-and-crowded-machines.md](slow-links-and-crowded-machines.md) and [slow-disks.md](slow-disks.md)
 - [gauges.md](gauges.md): measuring a slow link rather than its queue
+- [choosing-a-parent.md](choosing-a-parent.md): one scored function and one back-off, against the rules that they replaced
 - [leaving-a-parent.md](leaving-a-parent.md): a relay that swallows sums, and two needless moves
 - [limits-in-sweeps.md](limits-in-sweeps.md): why `outages` refuses updates and down-weights none
 - [the-weight-of-a-backlog.md](the-weight-of-a-backlog.md): work that was scaled to nothing off the record, and what replaced that
@@ -54,5 +55,6 @@ are from the code of the time. [results.md](results.md) has the latest ones.
 
 - [stable-seals.md](stable-seals.md): old disks on the council, and how long an origin keeps an update
 - [what-the-simulator-found.md](what-the-simulator-found.md) and [removing-rules.md](removing-rules.md)
+- [pinned-seeds.md](pinned-seeds.md): why seeds that once failed are no longer tests, and what replaced each
 - [unseen-scenarios.md](unseen-scenarios.md): random scenarios, what they found, and what still fails
 - [audit.md](audit.md) and [lab-network.md](lab-network.md)

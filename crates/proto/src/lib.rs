@@ -20,7 +20,6 @@
 //! | `replay`, `halt` | checking each seal and our own memory; the bad state that stops a station |
 //! | `telemetry` | how every station is doing, for operators |
 
-mod backoff;
 mod council;
 mod guard;
 mod io;

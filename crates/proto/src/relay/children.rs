@@ -346,10 +346,10 @@ mod tests {
 
     const PERIOD: Micros = 100 * MS;
 
-    /// A guest whose pings and parcels took each `(ping, parcel)` by our clock, for so many beats.
+    /// A guest whose pings and parcels took each `(ping, parcel)` by our clock, for so many pings.
     fn guest(spells: &[(usize, (Micros, Micros))]) -> Guest {
         let mut guest = Guest::default();
-        let delays = spells.iter().flat_map(|(beats, delays)| vec![*delays; *beats]);
+        let delays = spells.iter().flat_map(|(count, delays)| vec![*delays; *count]);
         for (now, (ping, parcel)) in (0..).step_by(PING_INTERVAL as usize).zip(delays) {
             guest.note_ping(now, now - ping);
             guest.note_parcel(now, now - parcel);

@@ -3,7 +3,7 @@
 //! If the link cannot bring one sum a round, the station would fall behind for ever, so it asks the
 //! leader for longer rounds. If it cannot take the sums to the children, the station lets them go.
 
-use crate::backoff::Backoff;
+use crate::tree::backoff::Backoff;
 use crate::tree::link_gauge::LinkGauge;
 use crate::{Layout, MS, Micros, SECOND};
 

@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use crate::backoff::Backoff;
 use crate::io::effects::Effects;
 use crate::pacing::schedule::Recent;
+use crate::tree::backoff::Backoff;
 use crate::{
     EdgeId, Heartbeat, Link, MS, Message, Micros, Output, Ping, Report, Round, SECOND, StationId,
 };

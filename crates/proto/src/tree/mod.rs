@@ -1,5 +1,6 @@
 //! Policy: the tree that stations aim for, and each one's choice of a parent. A mistake here costs time.
 
+pub(crate) mod backoff;
 pub(crate) mod congestion;
 pub(crate) mod link_gauge;
 pub(crate) mod links;

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::backoff::Backoff;
+use crate::tree::backoff::Backoff;
 use crate::{Amendment, Chain, Micros, Plan, Report, SECOND, StationId};
 
 /// Local repair deals with shorter absences, and the plan stays as it is.
@@ -45,14 +45,14 @@ impl Rebalancer {
         }
         self.deserted_since = deserted_since;
 
-        let rested = self.rested(now, demoted);
-        let fit = rested.filter(|relay| is_alive(*relay) && !tip.is_quarantined(*relay));
+        let due = self.due_to_return(now, demoted);
+        let fit = due.filter(|relay| is_alive(*relay) && !tip.is_quarantined(*relay));
         amendments.extend(fit.map(Amendment::Reinstate));
         amendments
     }
 
     /// Those of the `demoted` that have been so for long enough.
-    fn rested(
+    fn due_to_return(
         &mut self,
         now: Micros,
         demoted: &BTreeSet<StationId>,
@@ -88,12 +88,12 @@ mod tests {
     #[test]
     fn a_relay_that_fails_again_at_once_is_demoted_for_twice_as_long() {
         let (mut rebalancer, demoted) = (Rebalancer::default(), BTreeSet::from([StationId(4)]));
-        let mut seconds_benched = |from_s: i64| {
-            assert_eq!(rebalancer.rested(from_s * SECOND, &BTreeSet::new()).count(), 0);
+        let mut seconds_demoted = |from_s: i64| {
+            assert_eq!(rebalancer.due_to_return(from_s * SECOND, &BTreeSet::new()).count(), 0);
             (from_s..)
-                .take_while(|at_s| rebalancer.rested(at_s * SECOND, &demoted).count() == 0)
+                .take_while(|at_s| rebalancer.due_to_return(at_s * SECOND, &demoted).count() == 0)
                 .count()
         };
-        assert_eq!([0, 110, 1000].map(&mut seconds_benched), [90, 180, 90]);
+        assert_eq!([0, 110, 1000].map(&mut seconds_demoted), [90, 180, 90]);
     }
 }

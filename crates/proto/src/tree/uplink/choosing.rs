@@ -14,7 +14,7 @@ pub(super) const CLEAR_LEAD: i64 = 2;
 
 /// How things stand with the present parent.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Standing {
+pub(super) struct ParentStatus {
     /// Why any other parent would be better, if that is so.
     pub failed: Option<MoveReason>,
     /// How many rounds ahead of us a candidate must be to be worth a move, and what such a lead shows.
@@ -29,7 +29,7 @@ pub(super) struct Standing {
 
 /// A station that could be our parent: it answers, takes children, and is no descendant of ours.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Prospect {
+pub(super) struct CandidateStatus {
     /// Its place among our choices in the plan. A last resort has none.
     pub place: Option<usize>,
     /// How many rounds it is ahead of us.
@@ -63,33 +63,33 @@ struct Score {
 
 /// The candidate to move to, and why. Of equals, the parent comes first, and then the first in the list.
 pub(super) fn choose<T>(
-    standing: &Standing,
-    candidates: impl Iterator<Item = (T, Prospect)>,
+    parent: &ParentStatus,
+    candidates: impl Iterator<Item = (T, CandidateStatus)>,
 ) -> Option<(T, MoveReason)> {
-    let parent =
-        Score { works: standing.failed.is_none(), is_ahead: false, place: Reverse(standing.place) };
+    let to_beat =
+        Score { works: parent.failed.is_none(), is_ahead: false, place: Reverse(parent.place) };
     let (chosen, score) = candidates
-        .filter(|(_, prospect)| prospect.is_eligible(standing))
-        .map(|(station, prospect)| (station, prospect.score(standing)))
-        .filter(|(_, score)| *score > parent)
+        .filter(|(_, candidate)| candidate.is_eligible(parent))
+        .map(|(station, candidate)| (station, candidate.score(parent)))
+        .filter(|(_, score)| *score > to_beat)
         .min_by_key(|(_, score)| Reverse(*score))?;
-    let outrun = standing.margin.filter(|_| score.is_ahead).map(|(_, reason)| reason);
-    Some((chosen, standing.failed.or(outrun).unwrap_or(MoveReason::BetterPlace)))
+    let outrun = parent.margin.filter(|_| score.is_ahead).map(|(_, reason)| reason);
+    Some((chosen, parent.failed.or(outrun).unwrap_or(MoveReason::BetterPlace)))
 }
 
-impl Prospect {
+impl CandidateStatus {
     fn is_sound(&self) -> bool {
         self.rooted && !self.congested && self.past == Past::Clean
     }
 
     /// The more there is against a candidate, the longer a search must have lasted before it is taken.
-    fn is_eligible(&self, standing: &Standing) -> bool {
-        let is_orphan = standing.failed == Some(MoveReason::Orphaned);
-        let searched_for = |time| standing.searched >= Some(time);
+    fn is_eligible(&self, parent: &ParentStatus) -> bool {
+        let is_orphan = parent.failed == Some(MoveReason::Orphaned);
+        let searched_for = |time| parent.searched >= Some(time);
         // A member that hears seals when we do not is worth having at once: the leader may be at fault.
         let is_stopgap = self.place.is_none() && !(self.rooted && self.lead >= CLEAR_LEAD);
         // With no leader anywhere, newer metadata still say who has to be asked for one.
-        let has_something = self.rooted || self.lead > 0 || standing.lacks_fragments;
+        let has_something = self.rooted || self.lead > 0 || parent.lacks_fragments;
         if is_stopgap && !has_something {
             false
         } else if self.past == Past::Faulty {
@@ -98,15 +98,15 @@ impl Prospect {
         } else if is_stopgap || self.past == Past::Left || self.late && !is_orphan {
             searched_for(DESPERATE)
         } else {
-            self.is_sound() || standing.searched.is_some()
+            self.is_sound() || parent.searched.is_some()
         }
     }
 
-    fn score(&self, standing: &Standing) -> Score {
-        let keeps_up = self.lead >= if standing.lacks_fragments { 0 } else { -CLEAR_LEAD };
+    fn score(&self, parent: &ParentStatus) -> Score {
+        let keeps_up = self.lead >= if parent.lacks_fragments { 0 } else { -CLEAR_LEAD };
         Score {
             works: true,
-            is_ahead: standing.margin.is_some_and(|(margin, _)| self.lead >= margin),
+            is_ahead: parent.margin.is_some_and(|(margin, _)| self.lead >= margin),
             place: Reverse(
                 self.place.filter(|_| self.is_sound() && keeps_up).unwrap_or(usize::MAX),
             ),

@@ -1,6 +1,6 @@
 //! What the pings and the metadata says of the parent and the candidates, in the round parameters that `choosing` takes.
 
-use super::choosing::{CLEAR_LEAD, Past, Prospect, Standing};
+use super::choosing::{CLEAR_LEAD, CandidateStatus, ParentStatus, Past};
 use super::{Candidate, DESPERATE, Parent, Situation, Trouble, Uplink};
 use crate::tree::links::{Answer, Links};
 use crate::{MS, Micros, MoveReason, SECOND};
@@ -10,14 +10,14 @@ const LEAF_STAYS: Micros = 60 * SECOND;
 
 impl Uplink {
     /// How things stand with the parent. None if it is too soon to say.
-    pub(super) fn standing(
+    pub(super) fn parent_status(
         &self,
         now: Micros,
         trouble: Option<Trouble>,
         candidates: &[Candidate],
         situation: &Situation,
         links: &Links,
-    ) -> Option<Standing> {
+    ) -> Option<ParentStatus> {
         let doubts_own_link =
             self.searched(now) < DESPERATE && self.after_silent_parent.is_waiting(now);
         let (failed, margin) = match trouble {
@@ -34,7 +34,7 @@ impl Uplink {
         };
         let parent = self.parent.map(|parent| parent.station);
         let place = candidates.iter().position(|candidate| Some(candidate.station) == parent);
-        Some(Standing {
+        Some(ParentStatus {
             failed,
             margin,
             place: if self.may_return(now, situation) { place.unwrap_or(usize::MAX) } else { 0 },
@@ -44,13 +44,13 @@ impl Uplink {
     }
 
     /// What the latest answer of the candidate at `place` says. None if it cannot be our new parent.
-    pub(super) fn prospect(
+    pub(super) fn candidate_status(
         &self,
         now: Micros,
         place: usize,
         Candidate { station, last_resort }: Candidate,
         links: &Links,
-    ) -> Option<Prospect> {
+    ) -> Option<CandidateStatus> {
         let answer = links.answer(station).filter(|answer| !answer.is_stranded())?;
         let heartbeat = &answer.heartbeat;
         let is_fit = heartbeat.serving
@@ -63,7 +63,7 @@ impl Uplink {
             None => Some(answer.at) > self.stalled_at,
         };
         let is_parent = self.parent.is_some_and(|parent| parent.station == station);
-        (is_fit && is_news && !is_parent).then(|| Prospect {
+        (is_fit && is_news && !is_parent).then(|| CandidateStatus {
             place: (!last_resort).then_some(place),
             // A clear lead counts only once two answers in a row have shown it.
             lead: answer.lead.min(answer.lead_before.max(CLEAR_LEAD - 1)),

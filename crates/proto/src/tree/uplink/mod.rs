@@ -24,8 +24,8 @@ use self::backoffs::ParentBackoffs;
 use self::candidates::Candidate;
 pub use self::reason::MoveReason;
 use self::trouble::{Trouble, edge_ended};
-use crate::backoff::Backoff;
 use crate::io::effects::Effects;
+use crate::tree::backoff::Backoff;
 use crate::tree::links::{Answer, Links, PING_INTERVAL, SLOW_PING_INTERVAL};
 use crate::{Chain, Choice, EdgeId, MS, Micros, SECOND, StationId};
 
@@ -159,11 +159,11 @@ impl Uplink {
             links.want(now, parent.station, ping_interval);
         }
 
-        let standing = self.standing(now, trouble, &candidates, situation, links)?;
-        let prospects = candidates.iter().enumerate().filter_map(|(place, candidate)| {
-            Some((candidate.station, self.prospect(now, place, *candidate, links)?))
+        let parent = self.parent_status(now, trouble, &candidates, situation, links)?;
+        let statuses = candidates.iter().enumerate().filter_map(|(place, candidate)| {
+            Some((candidate.station, self.candidate_status(now, place, *candidate, links)?))
         });
-        let (chosen, reason) = choosing::choose(&standing, prospects)?;
+        let (chosen, reason) = choosing::choose(&parent, statuses)?;
         self.back_off(now, reason, links);
         Some(Move { to: Some(chosen), reason })
     }

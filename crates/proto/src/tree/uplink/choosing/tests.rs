@@ -4,7 +4,7 @@ use super::*;
 use crate::MS;
 
 /// All is well with a parent that is second in the plan.
-const CONTENT: Standing = Standing {
+const CONTENT: ParentStatus = ParentStatus {
     failed: None,
     margin: Some((5, Slow)),
     place: 1,
@@ -12,7 +12,7 @@ const CONTENT: Standing = Standing {
     lacks_fragments: false,
 };
 
-const FIRST: Prospect = Prospect {
+const FIRST: CandidateStatus = CandidateStatus {
     place: Some(0),
     lead: 0,
     rooted: true,
@@ -20,47 +20,51 @@ const FIRST: Prospect = Prospect {
     late: false,
     past: Past::Clean,
 };
-const THIRD: Prospect = Prospect { place: Some(2), ..FIRST };
-const LAST_RESORT: Prospect = Prospect { place: None, ..FIRST };
+const THIRD: CandidateStatus = CandidateStatus { place: Some(2), ..FIRST };
+const LAST_RESORT: CandidateStatus = CandidateStatus { place: None, ..FIRST };
 
-fn failed(reason: MoveReason, searched_ms: Micros) -> Standing {
-    Standing { failed: Some(reason), margin: None, searched: Some(searched_ms * MS), ..CONTENT }
+fn failed(reason: MoveReason, searched_ms: Micros) -> ParentStatus {
+    ParentStatus { failed: Some(reason), margin: None, searched: Some(searched_ms * MS), ..CONTENT }
 }
 
-fn stalled(searched_ms: Micros) -> Standing {
-    Standing { margin: Some((CLEAR_LEAD, Stalled)), searched: Some(searched_ms * MS), ..CONTENT }
+fn stalled(searched_ms: Micros) -> ParentStatus {
+    ParentStatus {
+        margin: Some((CLEAR_LEAD, Stalled)),
+        searched: Some(searched_ms * MS),
+        ..CONTENT
+    }
 }
 
-fn lead(lead: i64, prospect: Prospect) -> Prospect {
-    Prospect { lead, ..prospect }
+fn lead(lead: i64, candidate: CandidateStatus) -> CandidateStatus {
+    CandidateStatus { lead, ..candidate }
 }
 
-fn unrooted(prospect: Prospect) -> Prospect {
-    Prospect { rooted: false, ..prospect }
+fn unrooted(candidate: CandidateStatus) -> CandidateStatus {
+    CandidateStatus { rooted: false, ..candidate }
 }
 
-fn past(past: Past, prospect: Prospect) -> Prospect {
-    Prospect { past, ..prospect }
+fn past(past: Past, candidate: CandidateStatus) -> CandidateStatus {
+    CandidateStatus { past, ..candidate }
 }
 
-/// What the case shows, the standing, the candidates, and which of them is chosen and why.
-type Case<'a> = (&'a str, Standing, &'a [Prospect], Option<(usize, MoveReason)>);
+/// What the case shows, the parent, the candidates, and which of them is chosen and why.
+type Case<'a> = (&'a str, ParentStatus, &'a [CandidateStatus], Option<(usize, MoveReason)>);
 
 fn check(cases: &[Case]) {
-    for (name, standing, candidates, expected) in cases {
-        assert_eq!(choose(standing, candidates.iter().copied().enumerate()), *expected, "{name}");
+    for (name, parent, candidates, expected) in cases {
+        assert_eq!(choose(parent, candidates.iter().copied().enumerate()), *expected, "{name}");
     }
 }
 
 #[test]
 #[rustfmt::skip]
 fn a_working_parent_is_left_only_for_a_sound_station_that_is_clearly_better() {
-    let (congested, late) = (Prospect { congested: true, ..FIRST }, Prospect { late: true, ..FIRST });
+    let (congested, late) = (CandidateStatus { congested: true, ..FIRST }, CandidateStatus { late: true, ..FIRST });
     check(&[
         ("nobody else", CONTENT, &[], None),
         ("a later place", CONTENT, &[THIRD, LAST_RESORT], None),
         ("an earlier place", CONTENT, &[FIRST, THIRD], Some((0, BetterPlace))),
-        ("no wish to return", Standing { place: 0, ..CONTENT }, &[FIRST], None),
+        ("no wish to return", ParentStatus { place: 0, ..CONTENT }, &[FIRST], None),
         ("a little behind", CONTENT, &[lead(-2, FIRST)], Some((0, BetterPlace))),
         ("still catching up", CONTENT, &[lead(-3, FIRST)], None),
         ("short of the margin", CONTENT, &[lead(4, THIRD)], None),
@@ -76,7 +80,7 @@ fn a_working_parent_is_left_only_for_a_sound_station_that_is_clearly_better() {
 #[test]
 #[rustfmt::skip]
 fn a_failed_parent_is_left_for_the_best_in_reach_and_doubtful_stations_wait_their_turn() {
-    let (late, left) = (Prospect { late: true, ..THIRD }, past(Past::Left, FIRST));
+    let (late, left) = (CandidateStatus { late: true, ..THIRD }, past(Past::Left, FIRST));
     let faulty = past(Past::Faulty, FIRST);
     check(&[
         ("the earliest place", failed(Silent, 0), &[FIRST, THIRD], Some((0, Silent))),
@@ -114,12 +118,12 @@ fn a_stall_is_blamed_on_the_parent_only_if_another_station_has_the_seals() {
 #[rustfmt::skip]
 fn without_a_leader_a_station_still_finds_newer_metadata_and_a_source_of_fragments() {
     let (orphan, stranger) = (failed(Orphaned, 1000), unrooted(LAST_RESORT));
-    let outran = Standing { margin: Some((0, Behind)), lacks_fragments: true, ..stalled(1000) };
-    let fetching = Standing { lacks_fragments: true, ..CONTENT };
+    let outran = ParentStatus { margin: Some((0, Behind)), lacks_fragments: true, ..stalled(1000) };
+    let fetching = ParentStatus { lacks_fragments: true, ..CONTENT };
     check(&[
         ("nothing to gain", orphan, &[stranger], None),
         ("newer metadata", orphan, &[lead(1, stranger)], Some((0, Orphaned))),
-        ("fragments", Standing { lacks_fragments: true, ..orphan }, &[stranger], Some((0, Orphaned))),
+        ("fragments", ParentStatus { lacks_fragments: true, ..orphan }, &[stranger], Some((0, Orphaned))),
         ("the parent is behind our metadata", outran, &[lead(-1, FIRST), stranger], Some((1, Behind))),
         ("no return to one that is behind", fetching, &[lead(-1, FIRST)], None),
     ]);

@@ -88,7 +88,7 @@ impl CandidateStatus {
         let searched_for = |time| parent.searched >= Some(time);
         // A member that hears seals when we do not is worth having at once: the leader may be at fault.
         let is_stopgap = self.place.is_none() && !(self.rooted && self.lead >= CLEAR_LEAD);
-        // With no leader anywhere, newer metadata still say who has to be asked for one.
+        // With no leader anywhere, newer metadata still says who has to be asked for one.
         let has_something = self.rooted || self.lead > 0 || parent.lacks_fragments;
         if is_stopgap && !has_something {
             false

@@ -10,7 +10,7 @@ and two places decided what to do by comparing the sentence that explained a mov
 work, is it ahead by the margin, and how early is its place in the plan? The reason for a move is an enum, and follows from
 the first part of the score that differs. The margin depends on the trouble, and is worked out beside it in `judging.rs`.
 
-The code is not shorter: it was one file of 142 lines, and is two of about 120. The gain is that the decision can be read and tested alone.
+The code is not shorter: it was one file of 145 lines, and is two of about 120. The gain is that the decision can be read and tested alone.
 
 One `Backoff` type now times a parent that was left, a second move for slowness, a second move for silence, a redial, a
 congested relay's pause, the time for which it carries on regardless, and a demotion. A demotion used to last 90 s each time, and

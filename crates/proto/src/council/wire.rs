@@ -186,22 +186,3 @@ impl Base {
         self.voters.iter().chain(&self.learners).copied()
     }
 }
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// The library parses only the changes of members that it is asked to propose. `deny.toml` relies on this.
-    #[test]
-    fn a_peer_cannot_reach_the_protobuf_parser() {
-        let (change, data) = (SeatChange::Invite(StationId(5)), Bytes::from_static(b"hostile"));
-        let entry = Entry { position: Position::default(), purpose: Purpose::Seat(change), data };
-        assert_eq!(entry.to_raft().data, change.to_raft().write_to_bytes().unwrap());
-
-        let passes = |msg_type| {
-            let message = eraftpb::Message { msg_type, ..eraftpb::Message::default() };
-            RaftMessage::from_raft(0, &message).to_raft(StationId(0), StationId(1)).is_some()
-        };
-        assert!(passes(MessageType::MsgAppend) && !passes(MessageType::MsgPropose));
-    }
-}

@@ -143,8 +143,7 @@ impl Node {
             }
         }
         if self.uplink.parent().is_some_and(|parent| parent.station == peer) {
-            let reason = "the parent's seals have been abandoned";
-            self.uplink.backoffs.add(self.now, peer, Some(reason));
+            self.uplink.backoffs.add(self.now, peer, Some(MoveReason::ParentDiverged));
         }
     }
 }

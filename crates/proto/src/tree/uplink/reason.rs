@@ -43,6 +43,8 @@ pub enum MoveReason {
     LostSeals,
     /// This station's last seals are not part of the run, and it has taken up the run's.
     Diverged,
+    /// The parent's last seals are not part of the run.
+    ParentDiverged,
 }
 
 impl fmt::Display for MoveReason {
@@ -66,6 +68,7 @@ impl fmt::Display for MoveReason {
             MoveReason::NewCouncil => "the operator founded a new council",
             MoveReason::LostSeals => "it had seals that the council had lost",
             MoveReason::Diverged => "the run went on without our last seals",
+            MoveReason::ParentDiverged => "the parent's seals have been abandoned",
         })
     }
 }

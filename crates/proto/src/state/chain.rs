@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AdminState, Amendment, Certificate, Certificates, Change, Corruption, Digest, Entry, Genesis,
-    Keys, Layout, Ledger, Plan, Rejection, Roster, Round, RoundParams, Seal, SealedMetadata,
-    Settings, Sponsors, StationId, UpdateId,
+    Keys, Layout, Ledger, Rejection, Roster, Round, RoundParams, Seal, SealedMetadata, Settings,
+    Sponsors, StationId, UpdateId,
 };
 
 /// The spans in a partly trusted station's account: so many at first, and then one every ten minutes.
@@ -66,11 +66,6 @@ pub struct Chain {
 impl Chain {
     /// The chain before any seal.
     pub fn found(genesis: &Genesis) -> Chain {
-        let demoted = BTreeSet::new();
-        let plan = Plan::new(&genesis.settings, &genesis.roster, &genesis.council, &demoted);
-        let leaves = genesis.roster.iter().filter(|(id, _)| !genesis.roster.is_trusted(*id));
-        let parent = |leaf| plan.parent(leaf).or(genesis.council.first().copied());
-        let sponsored = leaves.filter_map(|(leaf, _)| Some((leaf, parent(leaf)?)));
         let mark = |state: &Digest| Mark {
             round: Round(0),
             state: *state,
@@ -78,11 +73,11 @@ impl Chain {
             at_rest: true,
         };
         let metadata = Metadata {
-            sponsors: Sponsors::planned(sponsored),
+            sponsors: genesis.sponsors.clone(),
             roster: Arc::new(genesis.roster.clone()),
             council: genesis.council.clone(),
             certificates: genesis.council.iter().map(|id| (*id, Certificate::default())).collect(),
-            demoted,
+            demoted: BTreeSet::new(),
             quarantined: BTreeSet::new(),
             round_params: Vec::new(),
             marks: genesis.initial.iter().map(mark).collect(),

@@ -3,8 +3,7 @@
 use relaywood_optim::{Conditions, Params, tune};
 use serde::{Deserialize, Serialize};
 
-use crate::council::seats;
-use crate::{Digest, Layout, Micros, PublicKey, Roster, StationId};
+use crate::{Digest, Layout, Micros, PublicKey, Roster, Sponsors, StationId};
 
 /// When a station passes on sums that are not sealed yet.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -137,28 +136,13 @@ pub struct Genesis {
     ///
     /// [`founding_writes`]: crate::founding_writes
     pub council: Vec<StationId>,
+    /// Each partly trusted station's first sponsor.
+    pub sponsors: Sponsors,
     /// The digest of each fragment's first state.
     pub initial: Vec<Digest>,
 }
 
 impl Genesis {
-    /// Founds a run. The council is chosen among the stations for which `present` holds; if that
-    /// leaves seats empty, the running cluster fills them.
-    pub fn new(
-        name: String,
-        settings: Settings,
-        roster: Roster,
-        weights: &[f32],
-        present: impl Fn(StationId) -> bool,
-    ) -> Genesis {
-        let mut council = Vec::new();
-        while let Some(recruit) = seats::recruit(&settings, &roster, &council, &present) {
-            council.push(recruit);
-        }
-        let initial = first_params(&settings.layout, weights).map(|p| Digest::of_params(&p));
-        Genesis { name, initial: initial.collect(), settings, roster, council }
-    }
-
     /// The run's identity.
     pub fn digest(&self) -> Digest {
         Digest::of(self)

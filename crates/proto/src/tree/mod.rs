@@ -2,6 +2,7 @@
 
 pub(crate) mod backoff;
 pub(crate) mod congestion;
+mod founding;
 pub(crate) mod link_gauge;
 pub(crate) mod links;
 pub(crate) mod plan;

@@ -1,0 +1,32 @@
+//! Choosing a run's first council and first sponsors.
+//!
+//! The choices are written into the genesis. So no station has to make them again, and a build that
+//! would choose otherwise still starts from the same metadata.
+
+use std::collections::BTreeSet;
+
+use crate::council::seats;
+use crate::{Digest, Genesis, Plan, Roster, Settings, Sponsors, StationId, first_params};
+
+impl Genesis {
+    /// Founds a run. The council is chosen among the stations for which `present` holds; if that
+    /// leaves seats empty, the running cluster fills them.
+    pub fn new(
+        name: String,
+        settings: Settings,
+        roster: Roster,
+        weights: &[f32],
+        present: impl Fn(StationId) -> bool,
+    ) -> Genesis {
+        let mut council = Vec::new();
+        while let Some(recruit) = seats::recruit(&settings, &roster, &council, &present) {
+            council.push(recruit);
+        }
+        let plan = Plan::new(&settings, &roster, &council, &BTreeSet::new());
+        let leaves = roster.iter().map(|(id, _)| id).filter(|id| !roster.is_trusted(*id));
+        let parent = |leaf| plan.parent(leaf).or(council.first().copied());
+        let sponsors = Sponsors::planned(leaves.filter_map(|leaf| Some((leaf, parent(leaf)?))));
+        let initial = first_params(&settings.layout, weights).map(|p| Digest::of_params(&p));
+        Genesis { name, initial: initial.collect(), settings, roster, council, sponsors }
+    }
+}

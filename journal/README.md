@@ -26,6 +26,7 @@ are from the code of the time. [results.md](results.md) has the latest ones.
 - [limits-in-sweeps.md](limits-in-sweeps.md): why `outages` refuses updates and down-weights none
 - [the-weight-of-a-backlog.md](the-weight-of-a-backlog.md): work that was scaled to nothing off the record, and what replaced that
 - [many-fragments.md](many-fragments.md): a slightly slow disk, an election that never ended, and a simulated day
+- [restructuring.md](restructuring.md): safety apart from policy, and the field's names for things
 - [operator.md](operator.md): orders, the close of a run, and recovery
 - [counting-by-identity.md](counting-by-identity.md): an early close, and one liar that stopped all learning
 - [census.md](census.md): how any station answers for the whole run
@@ -58,3 +59,17 @@ are from the code of the time. [results.md](results.md) has the latest ones.
 - [pinned-seeds.md](pinned-seeds.md): why seeds that once failed are no longer tests, and what replaced each
 - [unseen-scenarios.md](unseen-scenarios.md): random scenarios, what they found, and what still fails
 - [audit.md](audit.md) and [lab-network.md](lab-network.md)
+
+## Old words
+
+Pages keep the words of their time. Those from before [the restructuring](restructuring.md) use these.
+
+| then | now | then | now |
+| --- | --- | --- | --- |
+| pulse, beat | heartbeat, ping interval | census, vitals, bulletin | telemetry, a station's metrics, run summary |
+| books, image | metadata, snapshot | conduct, scrutiny | rate limiter, poisoning detector |
+| terms | round parameters | grid, cut, mass | quantisation step, flush, weight |
+| order, warrant | admin command, its signature | loop, lag | commit latency, gradient delay |
+| voucher | membership certificate | whitening, cooling | preconditioning, decay |
+| steward, bench | rebalancer, demote | turnout, hint | participation, learning rate |
+| strain | congestion | rest, shun | back off |

@@ -27,3 +27,10 @@ def test_every_link_within_the_project_leads_somewhere():
     links = [(page, link) for page in PAGES for link in re.findall(r"\]\(([^):]+)\)", prose(page))]
     assert links
     assert not [f"{page.name}: {link}" for page, link in links if not leads_somewhere(page, link)]
+
+
+def test_the_glossary_stays_short_and_defines_each_word_once():
+    words = re.findall(
+        r"^\| \*\*(.+?)\*\* \|", prose(ROOT / "docs/glossary.md"), flags=re.MULTILINE
+    )
+    assert 0 < len(set(words)) == len(words) <= 35

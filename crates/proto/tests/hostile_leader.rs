@@ -97,7 +97,7 @@ impl Pair {
         Params::from_tensors(tensors).unwrap()
     }
 
-    /// An empty seal some rounds on, and its metadata, which say that the model is now `state`.
+    /// An empty seal some rounds on, and its metadata, which says that the model is now `state`.
     fn forge(&self, rounds: u64, state: &Params) -> (Arc<Seal>, Metadata) {
         let chain = self.leaf().chain();
         let (round, state) = (chain.round() + rounds, Digest::of_params(state));

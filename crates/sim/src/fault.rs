@@ -61,7 +61,7 @@ pub enum Moment {
     Applying,
     /// It has changed parent.
     Repairing,
-    /// It has taken metadata from a neighbour, and has no model to go with them.
+    /// It has taken metadata from a neighbour, and has no model to go with it.
     CatchingUp,
     /// It has been elected.
     Elected,

@@ -98,7 +98,7 @@ impl fmt::Display for Happening<'_> {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         match self {
             Happening::Flush(fragment, base, _) => {
-                write!(f, "Cut fragment {} base {base}", fragment.0)
+                write!(f, "Flushed fragment {} base {base}", fragment.0)
             }
             Happening::Worked { flush, steps, .. } => {
                 write!(f, "Worked {steps} steps: weight {} backlog {}", flush.weight, flush.backlog)

@@ -38,7 +38,7 @@ impl Operator {
 }
 
 impl World {
-    /// Brings the leader a command, if there is a leader and the order makes sense. It may be lost.
+    /// Brings the leader a command, if there is a leader and the command makes sense. It may be lost.
     pub(crate) fn command(&mut self, change: impl Fn(&[Station]) -> Change) -> Checked {
         let (now, leaders) = (self.now(), self.resolve(&Target::Leader));
         let Some(&leader) = leaders.first() else { return Ok(()) };

@@ -71,7 +71,7 @@ impl World {
             progress::has_drained(self, Micros::MAX)?;
         }
         self.record.phase = Phase::Drain;
-        // The trainers' last work has yet to be cut.
+        // The trainers' last work has yet to be flushed.
         let last = self.record.round() + 2 * sweep;
         self.await_calm(|world| progress::has_sealed(world, last))?;
         self.await_calm(|world| progress::has_drained(world, Micros::MAX))?;

@@ -224,7 +224,7 @@ impl Scenario {
     pub(crate) fn genesis(&self) -> Genesis {
         let present = |id: StationId| self.machines[id.index()].joins_at == 0;
         let operator = self.operator.as_ref().map(|_| OPERATOR.public());
-        // Greedy trainers make the very attack that scrutiny catches, to test the bound behind it.
+        // Greedy trainers make the very attack that the poisoning detector catches, to test the bound behind it.
         let poisoning_detector = !self.greedy;
         let settings = Settings { operator, poisoning_detector, ..self.settings.clone() };
         let roster = roster(&self.machines);

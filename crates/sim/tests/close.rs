@@ -67,7 +67,7 @@ fn a_station_that_had_drained_is_named_if_it_has_trained_again_since() {
     scenario.faults = vec![fault(12, 22, station(11), CUT_OFF)];
     let mut world = World::new(scenario);
     world.run_until(20 * SECOND).unwrap();
-    // It hears the order and trains again, but its rows no longer get out.
+    // It hears the command and trains again, but its rows no longer get out.
     let mute = Harm::Partition { inward: false, outward: true };
     world.end_training(5 * SECOND).unwrap();
     world.run_until(20 * SECOND + 20 * MS).unwrap();

@@ -1,7 +1,7 @@
 //! Relaywood's worker in `bench/average.py`: a station in lock-step, used only to average a vector.
 //!
 //! ```text
-//! average FOLDER RANK GRID ADDRESS=MBIT...
+//! average FOLDER RANK QUANT_STEP ADDRESS=MBIT...
 //! ```
 //!
 //! At one line on standard input it submits `FOLDER/RANK.f32` as a gradient, and prints a line once
@@ -28,7 +28,7 @@ const POLL: Duration = Duration::from_millis(2);
 fn main() -> Result<()> {
     let arguments: Vec<String> = env::args().skip(1).collect();
     let [folder, rank, quant_step, places @ ..] = &arguments[..] else {
-        return Err("usage: average FOLDER RANK GRID ADDRESS=MBIT...".into());
+        return Err("usage: average FOLDER RANK QUANT_STEP ADDRESS=MBIT...".into());
     };
     let path = Path::new(folder).join(rank);
     let vector: Vec<f32> = bytemuck::pod_collect_to_vec(&fs::read(path.with_extension("f32"))?);

@@ -24,7 +24,7 @@ pub struct Config {
     pub record: PathBuf,
     /// The run's first weights. Without them, the model is fetched from a neighbour.
     pub weights: Option<Vec<f32>>,
-    /// Metadata to start from if the disk has none. A station that is not in the genesis needs them.
+    /// Metadata to start from if the disk has none. A station that is not in the genesis needs it.
     pub sealed_metadata: Option<SealedMetadata>,
     /// Where to listen, if not at the address that the roster gives.
     pub listen: Option<String>,

@@ -134,7 +134,7 @@ impl Tree {
 mod tests {
     use super::*;
 
-    /// 0 leads two arms, 1-2-3-{4,5} and 6-7. Stations 8 and 9 are each other's parents.
+    /// 0 leads two branches, 1-2-3-{4,5} and 6-7. Stations 8 and 9 are each other's parents.
     fn tree() -> Tree {
         let parents = [9, 0, 1, 2, 3, 3, 0, 6, 9, 8];
         Tree::new(0, parents.map(Some).to_vec())

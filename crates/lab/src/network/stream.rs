@@ -63,7 +63,7 @@ impl Route {
         ((bytes_per_s / (1_000_000_000 / CHUNK_NS)) as usize).clamp(MIN_CHUNK, MAX_CHUNK)
     }
 
-    /// Metadata both links for `bytes`, and gives the moment when they will be through.
+    /// Reserves both links for `bytes`, and gives the moment when they will be through.
     fn book(&self, bytes: u64) -> u64 {
         let (now, (me, peer)) = (now_ns(), self.ends());
         me.sent_bytes.add(bytes);

@@ -1,7 +1,7 @@
 //! Tunes the synchronous rival for its time to the pass mark.
 //!
 //! A synchronous run's result does not depend on the network. So its plan is searched for in virtual
-//! time, with the very optimiser, grid and minibatches that the real cluster then uses.
+//! time, with the very optimiser, quantisation and minibatches that the real cluster then uses.
 
 use std::collections::{BTreeMap, VecDeque};
 

@@ -138,7 +138,7 @@ impl Inquiry {
             && logs().all(|standing| standing.last == Some(FOUNDING))
     }
 
-    /// Moves the inquiry on, given our own standing among the answers, and how far our metadata go.
+    /// Moves the inquiry on, given our own standing among the answers, and how far our metadata goes.
     /// Slow voters are waited for until `grace` has passed, and seals that a station claims to have for as
     /// long as `awaits_claims` holds.
     fn review(
@@ -326,7 +326,7 @@ impl Council {
         let Rejoin::Asking(inquiry) = &mut self.rejoin else { return };
         inquiry.note(now, self.me, Standing { led: false, ..standing });
         let ours = Progress { term: around.chain.term(), round: around.chain.round() };
-        // Metadata that go beyond every log know better who sits.
+        // Metadata that goes beyond every log knows better who sits.
         let mut voters = match inquiry.answers.values().any(|standing| standing.covers(ours)) {
             true => inquiry.latest_voters(),
             false => around.seats.to_vec(),

@@ -38,7 +38,7 @@ const LINK_SHARE: f32 = 2.0 / 3.0;
 const LARGE_LINK_SHARE: f32 = 0.75;
 /// A link that needs more than this share of a round is failing to keep up.
 const FULL_LINK: f32 = 0.9;
-/// Rounds shorter than this share of the commit latency would add traffic, and hardly shorten the commit latency.
+/// Rounds shorter than this share of the commit latency would add traffic, and hardly shorten it.
 const ROUNDS_PER_COMMIT_LATENCY: Micros = 24;
 
 /// The most that one station's failing link may lengthen everyone's rounds.
@@ -46,7 +46,7 @@ const MAX_STRETCH: Micros = 10;
 
 /// The most overdue rounds that are made up for after a stall. Beyond that, the schedule shifts.
 const MAX_ARREARS: Micros = 8;
-/// How long a new leader waits for the heads of the arms to send again what they hold.
+/// How long a new leader waits for the heads of the branches to send again what they hold.
 const GATHERING: Micros = 15 * MS;
 
 /// What the sealer reads from the rest of the node.
@@ -319,7 +319,7 @@ impl Sealer {
             .unwrap_or(bound.min(settings.refuse_after.unwrap_or(u32::MAX)));
         let refuse_after = settings.refuse_after.unwrap_or(refuse_after.max(staleness_bound));
 
-        // An update is cut to half the cap. The slowest station's must fit, unless it alone would
+        // An update is clipped to half the cap. The slowest station's must fit, unless it alone would
         // carry the model past the norm bound.
         let slowest_weight = 2.0 + 2.0 * now.survey.step_s(0.98) / now.sweep_s;
         let reach = self.tip.metadata().marks[id.index()].step.reach();
@@ -390,7 +390,7 @@ impl Sealer {
         // A limit that the user set in sweeps must not catch stations for being slow.
         let lag_s = survey.step_s(0.98) + survey.commit_latency_s(0.9);
         let limit = settings.staleness_bound.or(settings.refuse_after);
-        // A smaller one would need rounds as long as the lag, and one stall would then slow the run for long.
+        // A smaller one would need rounds as long as the gradient delay, and one stall would then slow the run for long.
         let for_bound = limit.filter(|bound| *bound > 2).map_or(0, |bound| {
             let spare = (bound / 2).min(3);
             micros(1.25 * lag_s / (bound - spare) as f32 / fragments)

@@ -59,7 +59,7 @@ impl Budgets {
         offers.filter(weighs).map(|offer| offer[0].id.origin)
     }
 
-    /// What `origins` have for `round`, whose round parameters are `round_params`.
+    /// What `origins` have for `round`, under its parameters.
     pub fn purse(
         &self,
         chain: &Chain,

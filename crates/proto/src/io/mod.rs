@@ -177,7 +177,7 @@ pub enum Event {
         /// The L2 distance between the weights before and after.
         moved: f32,
     },
-    /// This station's metadata is now those of a round that it did not reach seal by seal: from its own
+    /// This station's metadata is now that of a round that it did not reach seal by seal: from its own
     /// disk at a start, or from a neighbour. Any rounds after it will be applied to that state.
     Restored {
         /// The round.

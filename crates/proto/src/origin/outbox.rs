@@ -1,4 +1,4 @@
-//! This station's own updates, from their cut until their verdict.
+//! This station's own updates, from their flush until their verdict.
 //!
 //! An update is accepted once it is in the log. It is offered to one round at a time, and again only
 //! when that round has been sealed without it. Once the ledger names it, it is kept until that seal is

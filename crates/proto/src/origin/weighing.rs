@@ -23,7 +23,7 @@ pub(crate) struct Pace {
 /// A fragment's latest update.
 #[derive(Clone, Copy)]
 struct Latest {
-    /// When it was cut, on the clock that stops while the trainer does.
+    /// When it was flushed, on the clock that stops while the trainer does.
     worked: Micros,
     /// The newest sealed round at the time.
     heard: Round,

@@ -1,12 +1,12 @@
-//! Measuring a station's *loop*: the time from a round's close at the station to its seal's arrival.
+//! Measuring a station's *commit latency*: the time from a round's close at the station to its seal's arrival.
 //!
-//! The leader sets the length of rounds, the horizon and the learning rate by the loops that stations
-//! report. A station that is catching up gets old seals, and must not pass their age off as its loop.
+//! The leader sets the length of rounds, the horizon and the learning rate by the latencies that stations
+//! report. A station that is catching up gets old seals, and must not pass their age off as its latency.
 
 use crate::pacing::schedule::Recent;
 use crate::{MS, Micros, SECOND};
 
-/// A loop that is more than twice the usual, and this much, is a jump.
+/// A latency that is more than twice the usual, and this much, is a jump.
 const JITTER: Micros = 200 * MS;
 /// A jump is believed once it has lasted this long without shrinking.
 const PATIENCE: Micros = 2 * SECOND;
@@ -40,7 +40,7 @@ impl LatencyGauge {
         self.latencies.push(now, span);
     }
 
-    /// The loop, once a seal has come.
+    /// The commit latency, once a seal has come.
     pub fn get(&self) -> Option<Micros> {
         self.latencies.lately()
     }
@@ -52,7 +52,7 @@ mod tests {
 
     const PERIOD: Micros = 100 * MS;
 
-    /// The loop after each of some seals, which come `gap` apart and trail by these many rounds.
+    /// The latency after each of some seals, which come `gap` apart and trail by these many rounds.
     fn latencies(gap: Micros, trailing: impl Iterator<Item = u64>) -> Vec<Micros> {
         let mut gauge = LatencyGauge::default();
         gauge.note(0, 3 * PERIOD, 3);

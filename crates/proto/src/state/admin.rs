@@ -14,7 +14,7 @@ use crate::{
     StationId, Trust,
 };
 
-/// What an operator can order.
+/// What an operator can command.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Change {
     /// New stations, for the end of the roster.
@@ -173,7 +173,7 @@ impl AdminCommand {
 }
 
 impl Metadata {
-    /// The roster as ordered: as it will be once every leaving member has left the council.
+    /// The roster as commanded: as it will be once every leaving member has left the council.
     pub fn commanded_roster(&self) -> Roster {
         let mut roster = Roster::clone(&self.roster);
         for (id, station) in &self.admin.leaving {
@@ -221,7 +221,7 @@ impl Metadata {
         self.amend_roster();
     }
 
-    /// Makes the ordered entries that need not wait. To distrust a member before it has left Raft
+    /// Makes the commanded entries that need not wait. To distrust a member before it has left Raft
     /// could cost the council its majority, or its leader's signature.
     pub(crate) fn amend_roster(&mut self) {
         for (id, station) in std::mem::take(&mut self.admin.leaving) {
@@ -240,7 +240,7 @@ impl Metadata {
 }
 
 impl SealedMetadata {
-    /// Starts a new epoch from this excerpt, which must be the most advanced one that survives.
+    /// Starts a new epoch from this seal, which must be the most advanced one that survives.
     /// No round is added: the operator signs the same round again, over metadata with a new council.
     pub fn refound(
         &self,
@@ -261,7 +261,7 @@ impl SealedMetadata {
         Ok(SealedMetadata { seal: Arc::new(seal), metadata })
     }
 
-    /// Checks the excerpt against `known`, the metadata of any earlier time, however long ago.
+    /// Checks the seal and its metadata against `known`, the metadata of any earlier time, however long ago.
     pub fn check(&self, known: &Metadata, keys: &dyn Keys) -> Result<(), Rejection> {
         let (ours, theirs) = (&known.admin, &self.metadata.admin);
         let roster = self.metadata.commanded_roster();
@@ -282,7 +282,7 @@ impl SealedMetadata {
             roster.is_trusted(*signer)
                 && keys.verify(&roster.0[signer.index()].key, &digest, signature)
         };
-        // A leader that is leaving is trusted only by the roster before the order.
+        // A leader that is leaving is trusted only by the roster before the command.
         let still_seated = theirs.leaving.contains_key(signer) && signed_on(&known.roster);
         let by_member = (signed_on(&roster) || still_seated)
             && has_sat(*signer, (&self.metadata.certificates, &roster), known, keys);

@@ -44,7 +44,7 @@ pub struct Metadata {
     pub quarantined: BTreeSet<StationId>,
     /// The sponsor of each partly trusted station.
     pub sponsors: Sponsors,
-    /// The round parameters of the rounds to come, each with the first round that it covers.
+    /// The parameters of the rounds to come, each with the first round that it covers.
     pub round_params: Vec<(Round, RoundParams)>,
     /// Where each fragment stands.
     pub marks: Vec<Mark>,
@@ -187,7 +187,7 @@ impl Chain {
         self.head.as_ref().map_or(Round(0), |seal| seal.horizon)
     }
 
-    /// The round parameters of `round`, if it is open. Beyond the horizon they may yet change.
+    /// The parameters of `round`, if it is open. Beyond the horizon they may yet change.
     pub fn round_params(&self, round: Round) -> Option<RoundParams> {
         let open = self.round() < round && round <= self.horizon();
         let covering = self.metadata.round_params.iter().rfind(|(first, _)| *first <= round);
@@ -272,14 +272,14 @@ impl Chain {
         Chain::resume(self.layout.clone(), seal.clone(), self.metadata_after(seal, manifest))
     }
 
-    /// The metadata with the next seal entered. The seal need not have their digest yet.
+    /// The metadata with the next seal entered. The seal need not have its digest yet.
     pub(crate) fn metadata_after(&self, seal: &Seal, manifest: &[Entry]) -> Metadata {
         let mut next = self.clone();
         next.enter(seal, manifest);
         next.metadata
     }
 
-    /// Checks that the newest seal and the metadata is still what they were.
+    /// Checks that the newest seal and the metadata are still what they were.
     pub(crate) fn verify(&self) -> Result<(), Corruption> {
         let is_intact = |head: &Arc<Seal>| {
             head.digest() == self.head_digest && head.metadata == Digest::of(&self.metadata)

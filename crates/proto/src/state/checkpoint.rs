@@ -61,7 +61,7 @@ pub fn saved_params(
 }
 
 impl SealedMetadata {
-    /// The records of a [`File::Metadata`] from which a station would start at this excerpt.
+    /// The records of a [`File::Metadata`] from which a station would start at this seal.
     pub fn records(&self) -> Vec<Bytes> {
         vec![encode(&(&self.seal, &self.metadata)).into()]
     }
@@ -134,7 +134,7 @@ impl Checkpoints {
             return;
         }
         self.next_at = now + SECOND;
-        // Each seal checks the metadata too, but corrupt ones may be why no seal is taken.
+        // Each seal checks the metadata too, but its corruption may be why no seal is taken.
         effects.require(chain.verify());
         while self.held.len() + self.in_flight.len() < MAX_IN_FLIGHT
             && let Some(file) = self.stalest_due(now, chain, replica)

@@ -15,7 +15,7 @@ pub(crate) const TERM_LEAP: u64 = 1 << 20;
 /// same round.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Amendment {
-    /// New round parameters, for the rounds to which nobody can have offered yet.
+    /// New parameters, for the rounds to which nobody can have offered yet.
     RoundParams(RoundParams),
     /// The stations that hold a seat on the council, and so may sign seals.
     Council(Vec<StationId>),
@@ -43,7 +43,7 @@ pub enum Amendment {
     /// Training is over, and the model is final.
     Close {
         /// The stations that were not known to have drained. There are none unless the operator has
-        /// ordered the run to finish.
+        /// told the run to finish.
         undrained: Vec<StationId>,
     },
 }

@@ -37,7 +37,7 @@ const TRICKLE_SHARE: f32 = 0.002;
 const MIN_PERIOD: Micros = SECOND;
 /// How long notes keep coming after somebody last looked.
 const WATCH_FOR: Micros = 10 * SECOND;
-const MAX_BULLETINS: usize = 180;
+const MAX_SUMMARIES: usize = 180;
 
 pub(crate) fn millis(span: Micros) -> u32 {
     (span / MS).clamp(0, u32::MAX.into()) as u32
@@ -46,7 +46,7 @@ pub(crate) fn millis(span: Micros) -> u32 {
 /// The time between one station's notes. Everyone's notes must fit in their share of any member's link,
 /// since it may lead, and of any other link, since somebody there may look.
 pub(crate) fn period(Metadata { roster, council, .. }: &Metadata) -> Micros {
-    // A calm leaf pings, and so gets a batch, only every fourth beat.
+    // A calm leaf pings, and so gets a batch, only every fourth ping interval.
     let share = |id| if council.contains(&id) { USUAL_SHARE } else { BURST_SHARE / 8.0 };
     let rooms_mbit = roster.iter().map(|(id, station)| share(id) * station.link_mbit);
     let all_mbit = roster.0.len() as f32 * NOTE_BITS / 1e6;
@@ -157,7 +157,7 @@ impl Telemetry {
         if run_summary.steps_per_s > 0.0 && run_summary.loss != 0.0 {
             self.curve.push(run_summary.elapsed_ms as f32 / 1e3, run_summary.loss);
         }
-        if self.bulletins.len() == MAX_BULLETINS {
+        if self.bulletins.len() == MAX_SUMMARIES {
             self.bulletins.pop_front();
         }
         self.bulletins.push_back((now, run_summary));

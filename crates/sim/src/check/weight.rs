@@ -16,7 +16,7 @@ struct Account {
     unweighed: f64,
     /// The newest round that the station had heard of at the last flush.
     heard: Round,
-    /// The weight cut since then, and that of the one update before, which may have crossed that seal.
+    /// The weight flushed since then, and that of the one update before, which may have crossed that seal.
     backlog: (f32, f32),
     latest_weight: f32,
 }
@@ -65,7 +65,7 @@ fn check_record(update: &Update, flush: Option<Flush>) -> Checked {
         (weighting.weight, weighting.backlog) == (flush.weight, flush.backlog)
             && (weighting.capped || at_clip.is_infinite() || flush.cap > 0.99 * at_clip)
     });
-    require!(is_true, "{} was cut as {flush:?}, and is recorded with {weighting:?}", update.id);
+    require!(is_true, "{} was flushed as {flush:?}, and is recorded with {weighting:?}", update.id);
     Ok(())
 }
 
@@ -92,7 +92,7 @@ impl Checker for Weighting {
                 if is_first {
                     return Ok(());
                 }
-                // Steps and cuts do not fall together, and clocks drift. Neither adds up over time.
+                // Steps and flushes do not fall together, and clocks drift. Neither adds up over time.
                 let slack = (step + origin.longest_round) as f64;
                 let sweep = (round * Micros::from(record.layout.fragments)) as f64;
                 let lacking =

@@ -17,7 +17,7 @@ const RUN: &str = "run";
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Invitation {
     pub genesis: Arc<Genesis>,
-    /// The metadata at the time, which name the stations that have been added since the genesis.
+    /// The metadata at the time, which names the stations that have been added since the genesis.
     pub sealed_metadata: Option<SealedMetadata>,
 }
 

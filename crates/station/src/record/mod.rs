@@ -96,7 +96,7 @@ pub enum Fact<M = Vec<Entry>> {
         /// The L2 distance between the weights before and after.
         moved: f32,
     },
-    /// The station's metadata became those of a round that it did not reach seal by seal.
+    /// The station's metadata became that of a round that it did not reach seal by seal.
     Restored {
         /// The round.
         round: Round,

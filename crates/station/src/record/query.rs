@@ -152,7 +152,7 @@ pub fn has_accepted(record: &Path, id: UpdateId) -> Result<bool> {
     Ok(facts.any(|fact| matches!(fact, Fact::Accepted(own) | Fact::Recovered(own) if own.id == id)))
 }
 
-/// The metadata in a station's latest checkpoint, if it has made one. They cover the whole run.
+/// The metadata in a station's latest checkpoint, if it has made one. It covers the whole run.
 pub fn saved_metadata(state: &Path, record: &Path) -> Result<Option<SealedMetadata>> {
     let start = Reader::open(record)?.flatten().find_map(|line| match line.fact {
         Fact::Start { station, run, .. } | Fact::Continued { station, run, .. } => {

@@ -112,15 +112,17 @@ impl Operator {
         let began = Instant::now();
         while self.metadata().admin.commands() < command.signature.number {
             if began.elapsed() > COMMAND_LIMIT || self.metadata().admin.closed {
-                return Err(Error::Refused("the council has not sealed the order".to_owned()));
+                return Err(Error::Refused("the council has not sealed the command".to_owned()));
             }
-            // A refusal only means that the lead has moved, or that the order is in already.
+            // A refusal only means that the lead has moved, or that the command is in already.
             self.ask(vec![leader], Request::AdminCommand(Box::new(command.clone())))?;
             std::thread::sleep(RETRY_AFTER);
             leader = self.refresh()?;
         }
         if self.metadata().admin.signature != Some(command.signature) {
-            return Err(Error::Refused("another order was given meanwhile: try again".to_owned()));
+            return Err(Error::Refused(
+                "another command was given meanwhile: try again".to_owned(),
+            ));
         }
         Ok(())
     }
@@ -143,8 +145,8 @@ impl Operator {
         Ok(reply.and_then(|(_, reply)| reply.ok()?.metadata).filter(is_genuine))
     }
 
-    /// Keeps a station's metadata, and says whether they have every command that we know of. Metadata of a
-    /// later term count even if they lack one, for then the run has abandoned it.
+    /// Keeps a station's metadata, and says whether it has every command that we know of. Metadata of a
+    /// later term counts even if it lacks one, for then the run has abandoned it.
     fn take_metadata(&mut self, station: StationId) -> Result<bool> {
         let commands = |metadata: &Metadata| (metadata.admin.epoch(), metadata.admin.commands());
         let term = |sealed_metadata: &SealedMetadata| {
@@ -158,7 +160,7 @@ impl Operator {
             {
                 self.keep(sealed_metadata).map(|()| true)
             }
-            // Before the first seal, the genesis is all the metadata there are.
+            // Before the first seal, the genesis is all the metadata there is.
             found => Ok(found.is_none() && self.invitation.sealed_metadata.is_none()),
         }
     }

@@ -67,7 +67,7 @@ pub fn answered(replies: &Replies) -> impl Iterator<Item = (StationId, &Reply)> 
     replies.iter().filter_map(|(station, reply)| Some((*station, reply.as_ref().ok()?)))
 }
 
-/// Commands stations by how far they have got. A later epoch beats any round of an earlier one.
+/// Ranks stations by how far they have got. A later epoch beats any round of an earlier one.
 pub fn progress(reply: &Reply) -> (u32, Round) {
     (reply.epoch, reply.status.round)
 }

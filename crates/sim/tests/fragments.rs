@@ -78,6 +78,27 @@ fn a_cut_off_station_goes_on_logging_for_forty_sweeps() {
     assert_eq!(lately.collect::<BTreeSet<_>>().len(), 385);
 }
 
+/// With most stations away the leader puts off its next round, for two sweeps. Updates that all went
+/// to that round's fragment would take many sweeps to drain.
+#[test]
+fn the_fragments_go_on_taking_turns_while_the_leader_waits() {
+    let (from, until) = (30 * SECOND, 70 * SECOND);
+    let mut scenario = Scenario { calm_at: until, ..Scenario::quiet(7, 1) };
+    scenario.set_model(200, 50);
+    (scenario.settings.round_ms, scenario.settings.council_size) = (Some(400), Some(1));
+    let target = Target::Stations((2..7).map(StationId).collect());
+    scenario.faults = vec![Fault { at: from, span: until - from, target, harm: Harm::Pause }];
+    let mut world = World::new(scenario);
+    world.run_until(until).unwrap();
+    assert!(world.record().seals.last().unwrap().at < from + 10 * SECOND);
+    let mut counts = [[0; 50]; 2];
+    for one in world.record().updates.values().filter(|one| one.at > from + SECOND) {
+        counts[one.update.id.origin.index()][one.update.fragment.index()] += 1;
+    }
+    assert!(counts.as_flattened().iter().all(|count| *count <= 3), "{counts:?}");
+    assert!(!counts[1].contains(&0), "{counts:?}");
+}
+
 /// Sealing stops for 18 s, and the clip falls meanwhile, so that each update of the backlog costs
 /// several sweeps of the budget.
 fn dear_backlog(stop_s: Micros) -> Scenario {

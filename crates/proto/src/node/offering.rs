@@ -256,8 +256,9 @@ impl Node {
             return None;
         }
         let round_params = self.chain.round_params(round).or(self.chain.latest_round_params())?;
-        let fragment = self.chain.layout().fragment_of(round);
-        let (len, weigher) = (self.chain.layout().len(fragment), &self.cadence.weigher);
+        let (layout, weigher) = (self.chain.layout(), &self.cadence.weigher);
+        let fragment = weigher.next_in_turn(layout.fragment_of(round), self.chain.round());
+        let len = layout.len(fragment);
         let weight = weigher.weight(fragment, at, self.pace());
         let backlog = weigher.backlog(fragment, self.chain.round());
 

@@ -70,6 +70,17 @@ impl Weigher {
         latest.map_or(0.0, |latest| latest.backlog)
     }
 
+    /// The fragment to flush when a round of `due` is about to close. A leader that cannot seal puts off
+    /// the same round again and again, and the fragments must go on taking turns.
+    pub fn next_in_turn(&self, due: FragmentId, heard: Round) -> FragmentId {
+        if self.backlog(due, heard) == 0.0 {
+            return due;
+        }
+        let fragments = (0..).map(FragmentId).zip(&self.latest);
+        let oldest = fragments.min_by_key(|(_, latest)| latest.map(|latest| latest.worked));
+        oldest.map_or(due, |(fragment, _)| fragment)
+    }
+
     pub fn note_update(&mut self, flush: (FragmentId, f32), at: Micros, heard: Round, pace: Pace) {
         let (fragment, weight) = flush;
         let (worked, backlog) = (self.worked(at, pace), self.backlog(fragment, heard) + weight);

@@ -5,6 +5,8 @@ pub(crate) mod bound;
 pub(crate) mod certificates;
 pub(crate) mod chain;
 pub(crate) mod checkpoint;
+#[cfg(test)]
+pub(crate) mod fixtures;
 pub(crate) mod genesis;
 pub(crate) mod halt;
 pub(crate) mod layout;

@@ -275,7 +275,7 @@ impl Replica {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Genesis, PublicKey, Roster, Settings, Signature, Station, StationId, Trust};
+    use crate::state::fixtures::chain_at;
 
     const ONLY: FragmentId = FragmentId(0);
 
@@ -283,42 +283,12 @@ mod tests {
         Fragment::new(Round(round), Params::shaped(vec![weight], &[[1, 1]]))
     }
 
-    /// A chain whose newest seal leads to `fragment`.
-    fn chain_at(fragment: &Fragment, stable: Round) -> Chain {
-        let (name, key, address) = (String::new(), PublicKey([0; 32]), Some(String::new()));
-        let station = Station { name, key, region: 0, address, link_mbit: 1.0, trust: Trust::Full };
-        let roster = Roster(vec![station]);
-        let settings = Settings::new(&[0.0], &[[1, 1]], &roster, 0.1, 60.0);
-        let first = Chain::found(&Genesis::new(String::new(), settings, roster, &[0.0], |_| true));
-        let mut metadata = first.metadata().clone();
-        (metadata.marks[0].round, metadata.marks[0].state) = (fragment.round, fragment.digest);
-        let seal = Seal {
-            round: fragment.round,
-            previous: Digest::default(),
-            manifest: Default::default(),
-            stations: 1,
-            round_params: None,
-            step: None,
-            sum: Digest::default(),
-            checksum: 0,
-            state: fragment.digest,
-            metadata: Digest::of(&metadata),
-            horizon: fragment.round,
-            stable,
-            term: 1,
-            elapsed_ms: 0,
-            period_us: 1,
-            amendments: Vec::new(),
-            signer: StationId(0),
-            signature: Signature::default(),
-        };
-        Chain::resume(first.layout().clone(), Arc::new(seal), metadata).unwrap()
-    }
-
     #[test]
     fn a_snapshot_may_differ_from_our_copy_by_the_steps_that_are_not_stable_and_no_more() {
         let ours = state(9, 0.0);
-        let chain = chain_at(&ours, Round(7));
+        let chain = chain_at(ours.round, Round(7), |metadata| {
+            (metadata.marks[0].round, metadata.marks[0].state) = (ours.round, ours.digest);
+        });
         let mut replica = Replica::new(chain.layout().clone(), 1.0, vec![None]);
         replica.set(&chain, ONLY, ours);
         // Two steps back and two forward, each of at most half the bound.

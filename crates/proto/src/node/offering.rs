@@ -169,8 +169,8 @@ impl Node {
         }
         let ticket = self.outbox.log(&flush, base, Vector(values), &mut self.effects);
         let due_at = self.cadence.flush.rang_at;
-        let (heard, pace) = (self.chain.round(), self.pace());
-        self.cadence.weigher.note_update((flush.fragment, flush.weight), due_at, heard, pace);
+        let heard = self.chain.round();
+        self.cadence.weigher.note_update((flush.fragment, flush.weight), due_at, heard);
         self.cadence.logging.get_or_insert((ticket, due_at));
     }
 

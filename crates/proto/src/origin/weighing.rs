@@ -35,23 +35,23 @@ pub(crate) struct Weigher {
     latest: Vec<Option<Latest>>,
     /// The time for which the trainer has stood still.
     idle: Micros,
-    /// When it last finished a step.
-    stepped_at: Option<Micros>,
+    /// When its next step will be long overdue.
+    overdue_at: Option<Micros>,
 }
 
 impl Weigher {
     pub fn new(layout: &Layout) -> Weigher {
-        Weigher { latest: vec![None; layout.fragments as usize], idle: 0, stepped_at: None }
+        Weigher { latest: vec![None; layout.fragments as usize], idle: 0, overdue_at: None }
     }
 
     pub fn note_step(&mut self, now: Micros, pace: Pace) {
-        (self.idle, self.stepped_at) = (now - self.worked(now, pace), Some(now));
+        self.idle = now - self.worked(now);
+        self.overdue_at = Some(now + 2 * (pace.step + pace.sweep));
     }
 
     /// The trainer's own clock. It stops once a step is long overdue, because a pause is not work.
-    fn worked(&self, now: Micros, pace: Pace) -> Micros {
-        let overdue = self.stepped_at.map_or(0, |at| now - at - 2 * (pace.step + pace.sweep));
-        now - self.idle - overdue.max(0)
+    fn worked(&self, now: Micros) -> Micros {
+        self.overdue_at.map_or(now, |at| now.min(at)) - self.idle
     }
 
     /// The sweeps of work in an update that is flushed at `at`. The first after a start stands for one
@@ -59,7 +59,7 @@ impl Weigher {
     pub fn weight(&self, fragment: FragmentId, at: Micros, pace: Pace) -> f32 {
         // A step that ends a pause counts, although the clock stood still for it.
         let least = pace.step.clamp(1, pace.sweep / 2);
-        let since = |latest: Latest| (self.worked(at, pace) - latest.worked).max(least);
+        let since = |latest: Latest| (self.worked(at) - latest.worked).max(least);
         let covered = self.latest[fragment.index()].map_or(pace.step.max(pace.sweep), since);
         covered as f32 / pace.sweep as f32
     }
@@ -81,9 +81,9 @@ impl Weigher {
         oldest.map_or(due, |(fragment, _)| fragment)
     }
 
-    pub fn note_update(&mut self, flush: (FragmentId, f32), at: Micros, heard: Round, pace: Pace) {
+    pub fn note_update(&mut self, flush: (FragmentId, f32), at: Micros, heard: Round) {
         let (fragment, weight) = flush;
-        let (worked, backlog) = (self.worked(at, pace), self.backlog(fragment, heard) + weight);
+        let (worked, backlog) = (self.worked(at), self.backlog(fragment, heard) + weight);
         self.latest[fragment.index()] = Some(Latest { worked, heard, backlog });
     }
 
@@ -113,7 +113,7 @@ mod tests {
     fn after_one_update() -> Weigher {
         let mut weigher = Weigher::new(&Layout::new(&[[4, 1]], 1));
         weigher.note_step(0, PACE);
-        weigher.note_update((FIRST, 1.0), 0, Round(7), PACE);
+        weigher.note_update((FIRST, 1.0), 0, Round(7));
         weigher
     }
 
@@ -135,15 +135,23 @@ mod tests {
     #[test]
     fn the_step_that_ends_a_pause_is_not_lost() {
         let mut weigher = after_one_update();
-        weigher.note_update((FIRST, 3.0), 50 * SECOND, Round(7), PACE);
+        weigher.note_update((FIRST, 3.0), 50 * SECOND, Round(7));
         weigher.note_step(99 * SECOND, PACE);
         assert_eq!(weigher.weight(FIRST, 99 * SECOND, PACE), 0.5);
     }
 
     #[test]
+    fn the_trainers_clock_does_not_go_back_when_the_rounds_get_shorter() {
+        let (mut weigher, quick) = (after_one_update(), Pace { sweep: SECOND / 2, ..PACE });
+        weigher.note_update((FIRST, 3.0), 50 * SECOND, Round(7));
+        weigher.note_step(50 * SECOND, quick);
+        assert_eq!(weigher.weight(FIRST, 51 * SECOND, quick), 2.0);
+    }
+
+    #[test]
     fn a_backlog_ends_with_the_next_seal() {
         let mut weigher = after_one_update();
-        weigher.note_update((FIRST, 2.0), 2 * SECOND, Round(7), PACE);
+        weigher.note_update((FIRST, 2.0), 2 * SECOND, Round(7));
         assert_eq!([7, 8].map(|heard| weigher.backlog(FIRST, Round(heard))), [3.0, 0.0]);
     }
 }

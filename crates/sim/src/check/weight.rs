@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use relaywood_proto::{Event, Flush, FragmentId, Micros, Round, StationId, Update};
 
 use super::{Checked, Checker, require};
-use crate::{Happening, Record, Scenario};
+use crate::{Happening, Harm, Record, Scenario};
 
 const PROMISE: &str = "weight";
 
@@ -26,6 +26,8 @@ struct Origin {
     accounts: BTreeMap<FragmentId, Account>,
     heard: Round,
     longest_round: Micros,
+    /// A station takes a jump of its clock for a pause, so the rest of the step under way may not count.
+    clock_jumps: Micros,
     unaccepted: VecDeque<Flush>,
 }
 
@@ -78,6 +80,7 @@ impl Checker for Weighting {
             (self.origins.entry(station).or_default(), self.steps[station.index()]);
         match *what {
             Happening::Started => *origin = Origin::default(),
+            Happening::Struck(Harm::ClockJump, _) => origin.clock_jumps += 1,
             Happening::Event(Event::Applied { seal, .. }) => origin.heard = seal.round,
             Happening::Event(Event::Restored { round, .. }) => origin.heard = *round,
             Happening::Event(Event::Accepted(update)) => {
@@ -93,7 +96,7 @@ impl Checker for Weighting {
                     return Ok(());
                 }
                 // Steps and flushes do not fall together, and clocks drift. Neither adds up over time.
-                let slack = (step + origin.longest_round) as f64;
+                let slack = ((1 + origin.clock_jumps) * step + origin.longest_round) as f64;
                 let sweep = (round * Micros::from(record.layout.fragments)) as f64;
                 let lacking =
                     0.99 * f64::from(steps) * step as f64 - f64::from(flush.weight) * sweep;

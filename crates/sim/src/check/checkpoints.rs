@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use relaywood_proto::{Event, File, Micros, SECOND, StationId};
 
 use super::{Checked, Checker, require};
-use crate::{Happening, Phase, Record};
+use crate::{Happening, Phase, Record, Scenario};
 
 pub(super) const PROMISE: &str = "checkpoints";
 /// A file is saved every ten seconds at most, so a change may wait this long on any disk.
@@ -20,11 +20,16 @@ struct Disk {
     changed: BTreeMap<File, (Micros, u64)>,
 }
 
-#[derive(Default)]
 pub struct Checkpoints {
     disks: BTreeMap<StationId, Disk>,
     /// The latest time at which any disk may still have been slow.
     unsteady_at: Micros,
+}
+
+impl Checkpoints {
+    pub fn new(scenario: &Scenario) -> Checkpoints {
+        Checkpoints { disks: BTreeMap::new(), unsteady_at: scenario.calm_at }
+    }
 }
 
 impl Checker for Checkpoints {
@@ -47,7 +52,7 @@ impl Checker for Checkpoints {
             _ => return Ok(()),
         };
         if matches!(record.phase, Phase::Storm | Phase::Recovery) {
-            self.unsteady_at = record.now;
+            self.unsteady_at = self.unsteady_at.max(record.now);
         }
         let disk = self.disks.entry(station).or_default();
         let (since, saves_then) = *disk.changed.entry(file).or_insert((record.now, disk.saves));

@@ -83,7 +83,7 @@ pub(crate) fn all(scenario: &Scenario) -> Vec<Box<dyn Checker>> {
         Box::new(settings::Settings),
         Box::new(progress::Smooth::default()),
         Box::new(bounded::Bounded::new(scenario)),
-        Box::new(checkpoints::Checkpoints::default()),
+        Box::new(checkpoints::Checkpoints::new(scenario)),
         Box::new(flips::Flips::default()),
         Box::new(honest::Honest::new(scenario)),
     ]

@@ -36,7 +36,7 @@ pub use council::CouncilMessage;
 pub use council::table::Row;
 pub use guard::Sponsors;
 pub use io::{Event, File, Flush, Keys, Link, Output, Rejection, Ticket, Write};
-pub use node::{Flip, Node, NodeConfig, StationStatus, Status, founding_writes};
+pub use node::{Node, NodeConfig, founding_writes};
 pub use origin::view::View;
 pub use pacing::schedule::Schedule;
 pub use state::admin::{
@@ -45,6 +45,7 @@ pub use state::admin::{
 pub use state::certificates::{Certificate, Certificates};
 pub use state::chain::{Chain, Mark, Metadata};
 pub use state::checkpoint::{saved_chain, saved_params};
+pub use state::flips::Flip;
 pub use state::genesis::{Genesis, Lockstep, Relaying, Settings, first_params};
 pub use state::halt::{Corruption, Halt, STATE_VERSION};
 pub use state::layout::Layout;
@@ -53,8 +54,8 @@ pub use state::roster::{Roster, Station, Trust};
 pub use state::seal::{Amendment, Seal};
 pub use state::update::{Entry, RoundParams, Update, Verdict, Weighting};
 pub use telemetry::{
-    Condition, Curve, Percentiles, Repair, RunSummary, StationMetrics, Stopwatch, TelemetryMessage,
-    Timing,
+    Condition, Curve, Monitor, Percentiles, Repair, RunSummary, StationMetrics, StationStatus,
+    Status, Stopwatch, TelemetryMessage, Timing,
 };
 pub use tree::plan::{Choice, Plan};
 pub use tree::uplink::MoveReason;

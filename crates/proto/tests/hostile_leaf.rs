@@ -178,7 +178,7 @@ fn a_telemetry_is_not_called_complete_while_the_station_itself_would_seem_silent
     assert!(!node.watch());
     while node.poll_output().is_some() {}
     assert!(node.watch());
-    assert_ne!(node.station_status(SPONSOR).condition, Condition::Silent);
+    assert_ne!(node.monitor().station_status(SPONSOR).condition, Condition::Silent);
 }
 
 #[test]

@@ -57,7 +57,7 @@ fn a_leaf_sees_the_whole_tree_and_then_a_dead_relay_and_its_repair() {
     assert!(world.look(viewer));
     let parents: BTreeMap<_, _> = world.nodes().map(|(id, n)| (id, n.status().parent)).collect();
     for (id, parent) in &parents {
-        let station_status = world.node(viewer).unwrap().station_status(*id);
+        let station_status = world.node(viewer).unwrap().monitor().station_status(*id);
         assert_eq!(station_status.condition, Condition::Well);
         assert_eq!(station_status.metrics.unwrap().1.parent, *parent);
     }
@@ -65,12 +65,15 @@ fn a_leaf_sees_the_whole_tree_and_then_a_dead_relay_and_its_repair() {
     watch_for(&mut world, Some(viewer), 8 * SECOND);
     let dead = *parents.keys().find(|id| world.node(**id).is_none()).unwrap();
     let node = world.node(viewer).unwrap();
-    assert_eq!(node.station_status(dead).condition, Condition::Silent);
-    assert_eq!(node.bulletins().next_back().unwrap().1.conditions, [39, 0, 0, 0, 0, 0, 1]);
+    assert_eq!(node.monitor().station_status(dead).condition, Condition::Silent);
+    assert_eq!(
+        node.monitor().bulletins().next_back().unwrap().1.conditions,
+        [39, 0, 0, 0, 0, 0, 1]
+    );
     let orphans: Vec<_> = parents.iter().filter(|(_, parent)| **parent == Some(dead)).collect();
     assert!(!orphans.is_empty());
     for (orphan, _) in orphans {
-        assert_eq!(node.station_status(*orphan).repair.unwrap().1.from, dead);
+        assert_eq!(node.monitor().station_status(*orphan).repair.unwrap().1.from, dead);
     }
 }
 
@@ -79,7 +82,7 @@ fn a_restarted_station_is_given_the_curve_from_before() {
     let fault = Fault { at: 12 * SECOND, span: SECOND, target: Target::Relay, harm: KILL };
     let mut world = settled(12, 100.0, vec![fault]);
     world.run_until(18 * SECOND).unwrap();
-    assert!(world.nodes().all(|(_, node)| node.curve().points()[0].0 < 8.0));
+    assert!(world.nodes().all(|(_, node)| node.monitor().curve().points()[0].0 < 8.0));
 }
 
 #[test]
@@ -108,7 +111,8 @@ fn a_viewer_on_the_one_scarce_link_takes_nobody_for_silent() {
     let mut world = World::new(scenario);
     watch_for(&mut world, Some(viewer), 20 * SECOND);
     let node = world.node(viewer).unwrap();
-    let mut silent: Vec<_> = world.nodes().map(|(id, _)| (id, node.station_status(id))).collect();
+    let mut silent: Vec<_> =
+        world.nodes().map(|(id, _)| (id, node.monitor().station_status(id))).collect();
     silent.retain(|(_, station_status)| station_status.condition == Condition::Silent);
     assert!(silent.is_empty(), "{} seem silent, such as {:?}", silent.len(), silent[0]);
 }

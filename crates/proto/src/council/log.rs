@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::raft::raft_id;
 use super::wire::{Base, Entry, Position, Purpose};
 use crate::io::effects::Effects;
-use crate::node::flips::flipped;
+use crate::state::flips::flipped;
 use crate::{Corruption, File, Halt, MS, Micros, Round, StationId, encode};
 
 /// The log of a founding member starts here, so that it is ahead of an empty one.

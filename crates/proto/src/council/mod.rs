@@ -5,6 +5,7 @@
 //! | file | its concern |
 //! | --- | --- |
 //! | this one | the seat itself: messages in and out, and committed seals for the node |
+//! | `consensus`, `leader` | the role that the node holds: an outsider, a member or the leader |
 //! | `election` | when to stand for the lead |
 //! | `writes` | nothing is promised before it is on the disk |
 //! | `rejoin` | earning the vote back after a start |
@@ -17,8 +18,10 @@
 //! | `raft` | the library, which no other file names |
 //! | `sealer`, `table`, `participation` | on the leader: the next seal, from how the stations are doing |
 
+mod consensus;
 mod election;
 mod handover;
+mod leader;
 mod leading;
 mod log;
 mod outsider;
@@ -34,7 +37,9 @@ mod writes;
 
 use bytes::Bytes;
 
+pub(crate) use self::consensus::{Consensus, Members};
 use self::election::Timer;
+pub(crate) use self::leader::Briefing;
 use self::leading::Office;
 use self::log::Log;
 pub(crate) use self::log::founding_log;

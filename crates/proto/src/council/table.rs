@@ -9,6 +9,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use relaywood_optim::{Sample, Survey};
 use serde::{Deserialize, Serialize};
 
+use crate::io::context::Context;
+use crate::origin::Origin;
+use crate::state::follower::Follower;
 use crate::wire::ids::micros;
 use crate::{Incarnation, Metadata, Micros, Roster, Round, SECOND, StationId};
 
@@ -46,6 +49,23 @@ pub struct Row {
 }
 
 impl Row {
+    /// This station's own row, which [`Table::keep_own`] numbers.
+    pub(crate) fn own(cx: &Context, follower: &Follower, origin: &Origin, queueing: Micros) -> Row {
+        let chain = follower.chain();
+        Row {
+            station: cx.me,
+            incarnation: origin.incarnation(),
+            sequence: 0,
+            epoch: chain.metadata().admin.epoch(),
+            round: chain.round(),
+            term: chain.term(),
+            durable: follower.durable_round().unwrap_or_default(),
+            drained: chain.is_over(cx.settings()) && origin.is_drained(),
+            sample: Sample { commit_latency_s: origin.commit_latency_s(), ..origin.sample() },
+            queueing: queueing.clamp(0, SECOND) as u32,
+        }
+    }
+
     /// Whether the leader should hear of this row without waiting for the next refresh.
     fn is_news(&self, last: &Row) -> bool {
         let times = |row: &Row| [row.sample.step_s, row.sample.commit_latency_s, row.sample.norm];

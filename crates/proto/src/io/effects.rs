@@ -28,10 +28,6 @@ impl Effects {
         }
     }
 
-    pub fn extend(&mut self, outputs: impl IntoIterator<Item = Output>) {
-        outputs.into_iter().for_each(|output| self.push(output));
-    }
-
     pub fn pop(&mut self) -> Option<Output> {
         self.outputs.pop_front()
     }

@@ -1,5 +1,6 @@
 //! What a [`Node`](crate::Node) asks of the world, and what it tells it.
 
+pub(crate) mod context;
 pub(crate) mod effects;
 
 use std::fmt;

@@ -11,8 +11,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::io::effects::Effects;
-use crate::node::flips::flipped;
 use crate::relay::sums::Sum;
+use crate::state::flips::flipped;
 use crate::{
     Chain, Corruption, Digest, Entry, Event, File, Flush, FragmentId, Halt, Incarnation, Layout,
     Round, StationId, Ticket, Update, UpdateId, Vector, Verdict, Weighting, encode,

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use crate::node::flips::flip;
+use crate::state::flips::flip;
 use crate::{Corruption, Entry, Ledger, Micros, Packed, Round, StationId, Vector};
 
 /// Where a held sum came from.
@@ -131,11 +131,11 @@ pub(crate) struct Open {
 }
 
 #[derive(Default)]
-pub(crate) struct Relay {
+pub(crate) struct Sums {
     rounds: BTreeMap<Round, Open>,
 }
 
-impl Relay {
+impl Sums {
     /// Whether a sum with this manifest would count an update twice, or give an origin a second offer.
     pub fn clashes(&self, round: Round, manifest: &[Entry], ledger: &Ledger) -> bool {
         let overlaps = self.rounds.iter().any(|(other, open)| {
@@ -170,6 +170,11 @@ impl Relay {
 
     pub fn get(&self, round: Round) -> Option<&Open> {
         self.rounds.get(&round)
+    }
+
+    pub fn holds_origin(&self, round: Round, origin: StationId) -> bool {
+        let names = |sum: &Sum| sum.manifest.binary_search_by_key(&origin, |e| e.id.origin).is_ok();
+        self.get(round).is_some_and(|open| open.held.iter().any(|(_, sum)| names(sum)))
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (Round, &Open)> {
@@ -239,11 +244,6 @@ impl Open {
 
     pub fn flip_bit(&mut self, bit: usize) -> Option<()> {
         flip(bytemuck::cast_slice_mut(&mut Arc::make_mut(self.total.0.as_mut()?).0), bit)
-    }
-
-    pub fn holds_origin(&self, origin: StationId) -> bool {
-        let names = |sum: &Sum| sum.manifest.binary_search_by_key(&origin, |e| e.id.origin).is_ok();
-        self.held.iter().any(|(_, sum)| names(sum))
     }
 
     /// What came from this station's own branch.
@@ -334,17 +334,17 @@ mod tests {
         Sum { manifest, checksum: vector.checksum(), vector: Arc::new(vector), packed: None }
     }
 
-    fn add(relay: &mut Relay, round: Round, source: Source, sum: Sum) -> bool {
+    fn add(relay: &mut Sums, round: Round, source: Source, sum: Sum) -> bool {
         relay.add(round, source, sum, &Ledger::default())
     }
 
-    fn open(relay: &mut Relay) -> &mut Open {
+    fn open(relay: &mut Sums) -> &mut Open {
         relay.rounds.get_mut(&ROUND).unwrap()
     }
 
     #[test]
     fn each_neighbour_gets_the_sum_of_the_others_once() {
-        let (mut relay, child) = (Relay::default(), StationId(1));
+        let (mut relay, child) = (Sums::default(), StationId(1));
         add(&mut relay, ROUND, Source::Own, offer(0, 0));
         add(&mut relay, ROUND, Source::Child(child), offer(1, 0));
         add(&mut relay, ROUND, Source::Parent, offer(2, 0));
@@ -360,7 +360,7 @@ mod tests {
 
     #[test]
     fn an_update_is_held_in_one_open_round_and_an_origin_once_in_each() {
-        let mut relay = Relay::default();
+        let mut relay = Sums::default();
         assert!(add(&mut relay, ROUND, Source::Own, offer(0, 0)));
         assert!(!add(&mut relay, ROUND + 1, Source::Own, offer(0, 0)));
         assert!(!add(&mut relay, ROUND, Source::Own, offer(0, 1)));
@@ -370,7 +370,7 @@ mod tests {
 
     #[test]
     fn the_remainder_gives_the_sealed_sum_when_a_parcel_crosses_the_seal() {
-        let (mut parent, mut child, id) = (Relay::default(), Relay::default(), StationId(1));
+        let (mut parent, mut child, id) = (Sums::default(), Sums::default(), StationId(1));
         add(&mut child, ROUND, Source::Own, offer(1, 0));
         add(&mut parent, ROUND, Source::Child(id), open(&mut child).take_inward(0).unwrap());
         add(&mut parent, ROUND, Source::Own, offer(0, 0));

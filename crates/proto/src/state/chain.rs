@@ -142,6 +142,11 @@ impl Chain {
         started && elapsed_s >= self.planned_s(settings)
     }
 
+    /// Whether the operator's run has had its training time. Stations then flush no more updates.
+    pub(crate) fn is_over(&self, settings: &Settings) -> bool {
+        self.metadata.admin.operator.is_some() && self.is_overtime(self.elapsed_s(), settings)
+    }
+
     /// The roster.
     pub fn roster(&self) -> &Roster {
         &self.metadata.roster

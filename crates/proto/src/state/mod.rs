@@ -7,6 +7,8 @@ pub(crate) mod chain;
 pub(crate) mod checkpoint;
 #[cfg(test)]
 pub(crate) mod fixtures;
+pub(crate) mod flips;
+pub(crate) mod follower;
 pub(crate) mod genesis;
 pub(crate) mod halt;
 pub(crate) mod layout;
@@ -16,4 +18,5 @@ pub(crate) mod replica;
 pub(crate) mod roster;
 pub(crate) mod seal;
 pub(crate) mod seal_log;
+pub(crate) mod storage;
 pub(crate) mod update;

@@ -12,6 +12,13 @@ use serde::{Deserialize, Serialize};
 use crate::state::replica::{Fragment, Replica};
 use crate::{Chain, Corruption, Digest, Entry, Keys, Packed, Rejection, Seal, Vector, encode};
 
+/// How a seal came to this station.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Route {
+    Tree,
+    Raft,
+}
+
 /// A seal and its sum, as the council's log holds them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Proposal {

@@ -10,8 +10,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use relaywood_optim::Params;
 
-use crate::node::flips::flipped_params;
 use crate::state::bound;
+use crate::state::flips::flipped_params;
 use crate::{
     Chain, Corruption, Digest, FragmentId, Layout, Packed, Rejection, Round, Seal, Vector,
 };

@@ -7,23 +7,32 @@
 
 mod curve;
 mod event_stats;
+mod monitor;
 mod note_store;
 mod notes;
+mod status;
 
 use std::collections::VecDeque;
 
 pub use self::curve::Curve;
 use self::event_stats::EventStats;
 pub use self::event_stats::{Stopwatch, Timing};
+pub use self::monitor::{Monitor, StationStatus};
 pub(crate) use self::note_store::Source;
 use self::note_store::{Cursor, Kind, NoteStore};
 pub(crate) use self::notes::{AgedNote, Note};
 pub use self::notes::{
     Condition, Percentiles, Repair, RunSummary, StationMetrics, TelemetryMessage,
 };
+pub use self::status::Status;
+use crate::io::context::{Context, Place};
+use crate::origin::Origin;
+use crate::relay::Relay;
+use crate::state::follower::Follower;
+use crate::tree::Tree;
 use crate::tree::links::{PING_INTERVAL, SLOW_PING_INTERVAL};
 use crate::wire::ids::{micros, seconds};
-use crate::{Event, MS, Metadata, Micros, SECOND, StationId};
+use crate::{Chain, Event, Link, MS, Message, Metadata, Micros, Rejection, SECOND, StationId};
 
 /// About the size of a station's metrics on the wire.
 const NOTE_BITS: f32 = 160.0;
@@ -94,11 +103,11 @@ impl Subscription {
 #[derive(Default)]
 pub(crate) struct Telemetry {
     note_store: NoteStore,
-    pub event_stats: EventStats,
-    pub period: Micros,
-    pub next_note_at: Micros,
+    event_stats: EventStats,
+    period: Micros,
+    next_note_at: Micros,
     /// When this station last took the lead.
-    pub leading_since: Micros,
+    leading_since: Micros,
     /// The parent has been sent every note before this.
     inward: Cursor,
     /// Until when somebody at this station counts as looking.
@@ -106,16 +115,167 @@ pub(crate) struct Telemetry {
     /// Whether the parent has been told that this branch is watching.
     subscribed: bool,
     /// Whether the parent has sent all its notes since then.
-    pub complete: bool,
-    pub bulletins: VecDeque<(Micros, RunSummary)>,
+    complete: bool,
+    bulletins: VecDeque<(Micros, RunSummary)>,
     run_summary_count: u64,
-    pub curve: Curve,
+    curve: Curve,
     /// Whether the curve reaches back before this station's start, as far as anyone's does.
     has_earlier_curve: bool,
 }
 
+fn link_mbit_to(cx: &Context, chain: &Chain, peer: StationId) -> f32 {
+    chain.roster().link_mbit(cx.me).min(chain.roster().link_mbit(peer))
+}
+
 impl Telemetry {
-    pub fn note_event(&mut self, now: Micros, me: StationId, event: &Event) {
+    pub fn monitor<'a>(
+        &'a self,
+        cx: &'a Context,
+        follower: &'a Follower,
+        tree: &'a Tree,
+    ) -> Monitor<'a> {
+        Monitor { telemetry: self, cx, follower, tree }
+    }
+
+    /// Somebody is looking. Says whether every station's notes have arrived.
+    pub fn watch(&mut self, cx: &Context, tree: &Tree) -> bool {
+        self.viewer_until = cx.now + WATCH_FOR;
+        // A viewer can come before the first pass, when even this station has no note.
+        let has_own_note = self.metrics(cx.me).is_some();
+        has_own_note && (self.complete || tree.path(cx).0.len() == 1)
+    }
+
+    /// Makes this station's note when it is due, and the run summary if it leads.
+    pub fn advance(
+        &mut self,
+        cx: &Context,
+        follower: &Follower,
+        origin: &Origin,
+        tree: &Tree,
+        place: Place,
+    ) {
+        if cx.now < self.next_note_at {
+            return;
+        }
+        let chain = follower.chain();
+        let period = period(chain.metadata());
+        (self.period, self.next_note_at) = (period, cx.now + period);
+        let mut metrics = self.measure(cx, chain, origin, place);
+        metrics.condition =
+            self.monitor(cx, follower, tree).own_condition(&metrics, origin.pace(cx, place));
+        self.keep_own(cx.now, cx.me, Note::StationMetrics(metrics));
+
+        // A new leader has yet to hear from the other branches.
+        if place.leads && cx.now - self.leading_since > 2 * period {
+            let monitor = self.monitor(cx, follower, tree);
+            let stations = chain.roster().iter().map(|(id, _)| {
+                (monitor.condition_of(id), self.metrics(id).map(|(_, metrics)| metrics))
+            });
+            self.add_run_summary(cx.now, RunSummary::of(chain.elapsed_ms(), stations));
+        }
+    }
+
+    fn measure(
+        &mut self,
+        cx: &Context,
+        chain: &Chain,
+        origin: &Origin,
+        place: Place,
+    ) -> StationMetrics {
+        let (worst, sample) = (self.event_stats.read_worst(cx.now), origin.sample());
+        let open = place.schedule.map(|schedule| schedule.first_open(cx.now));
+        let narrow = |count: u64| u32::try_from(count).unwrap_or(u32::MAX);
+        StationMetrics {
+            condition: Condition::Well,
+            parent: place.parent(),
+            lag_rounds: narrow(open.map_or(0, |open| open.since(chain.round() + 1))),
+            waiting: origin.waiting() as u32,
+            staleness: narrow(worst.age_rounds) / chain.layout().fragments,
+            delivery_ms: worst.delivery_ms,
+            step_ms: (sample.step_s * 1e3).ceil() as u32,
+            loss: Some(sample.loss).filter(|loss| loss.is_finite()).unwrap_or(0.0),
+            rejected: self.event_stats.rejected,
+        }
+    }
+
+    /// Sends what should go with a ping to the parent.
+    pub fn send_inward(
+        &mut self,
+        cx: &mut Context,
+        chain: &Chain,
+        relay: &Relay,
+        parent: StationId,
+    ) {
+        let watched = relay.present_children(cx).any(|child| child.subscription.watching);
+        let batch = batch(link_mbit_to(cx, chain, parent));
+        if let Some(message) = self.inward(cx.now, watched, batch) {
+            cx.effects.send(Link::Out(parent), Message::Telemetry(message));
+        }
+    }
+
+    /// Sends what should go with a heartbeat to `peer`, if that is a child.
+    pub fn send_outward(
+        &self,
+        cx: &mut Context,
+        chain: &Chain,
+        tree: &Tree,
+        relay: &mut Relay,
+        peer: StationId,
+    ) {
+        let Some(subscription) = relay.subscription(peer) else { return };
+        let max_gap = self.period * 3 / 4 / chain.roster().0.len() as Micros;
+        let is_head = subscription.watching && tree.path(cx).0.len() == 1;
+        let batch = subscription.take_batch(cx.now, link_mbit_to(cx, chain, peer), max_gap);
+        if let Some(message) = self.outward(cx.now, (peer, subscription), is_head, batch) {
+            cx.effects.send(Link::In(peer), Message::Telemetry(message));
+        }
+    }
+
+    pub fn handle(
+        &mut self,
+        cx: &mut Context,
+        chain: &Chain,
+        relay: &mut Relay,
+        place: Place,
+        link: Link,
+        message: TelemetryMessage,
+    ) -> Result<(), Rejection> {
+        let (source, notes) = match (link, message) {
+            (Link::In(peer), TelemetryMessage::Inward { watching, wants_curve, notes }) => {
+                if !chain.roster().is_trusted(peer) && notes.iter().any(|n| n.station != peer) {
+                    // No offence: it may have been a relay until a seal that it has not seen yet.
+                    cx.effects.reject(peer, Rejection::Forbidden("a leaf that reports for others"));
+                    return Ok(());
+                }
+                let Some(subscription) = relay.subscription(peer) else { return Ok(()) };
+                (subscription.watching, subscription.wants_curve) = (watching, wants_curve);
+                (Source::Child(peer), notes)
+            }
+            (
+                Link::Out(peer),
+                TelemetryMessage::Outward { complete, notes, run_summary, curve },
+            ) => {
+                if !place.is_below(peer) {
+                    return Ok(());
+                }
+                self.hear_complete(complete);
+                curve.inspect(|curve| self.add_earlier_curve(curve));
+                run_summary
+                    .into_iter()
+                    .for_each(|run_summary| self.add_run_summary(cx.now, run_summary));
+                (Source::Parent, notes)
+            }
+            _ => return Err(Rejection::Forbidden("a message that does not go in that direction")),
+        };
+        let known = chain.roster().0.len();
+        for aged in notes.into_iter().filter(|aged| aged.station.index() < known) {
+            self.keep(cx.now, source, aged);
+        }
+        Ok(())
+    }
+
+    pub fn on_event(&mut self, cx: &Context, event: &Event) {
+        let (now, me) = (cx.now, cx.me);
         if let Some(repair) = self.event_stats.note(now, event) {
             self.keep_own(now, me, Note::Repair(repair));
         }
@@ -127,16 +287,16 @@ impl Telemetry {
         }
     }
 
-    pub fn keep_own(&mut self, now: Micros, me: StationId, note: Note) {
+    fn keep_own(&mut self, now: Micros, me: StationId, note: Note) {
         self.keep(now, Source::Own, AgedNote { station: me, age_ms: 0, note });
     }
 
-    pub fn keep(&mut self, now: Micros, source: Source, aged: AgedNote) {
+    fn keep(&mut self, now: Micros, source: Source, aged: AgedNote) {
         self.note_store.keep(now, source, aged);
     }
 
     /// A station's latest metrics, and when it measured them.
-    pub fn metrics(&self, station: StationId) -> Option<(Micros, StationMetrics)> {
+    fn metrics(&self, station: StationId) -> Option<(Micros, StationMetrics)> {
         let (at, Note::StationMetrics(metrics)) =
             self.note_store.get(station, Kind::StationMetrics)?
         else {
@@ -146,14 +306,14 @@ impl Telemetry {
     }
 
     /// A station's latest repair, and when it ended.
-    pub fn repair(&self, station: StationId) -> Option<(Micros, &Repair)> {
+    fn repair(&self, station: StationId) -> Option<(Micros, &Repair)> {
         let (at, Note::Repair(repair)) = self.note_store.get(station, Kind::Repair)? else {
             return None;
         };
         Some((at, repair))
     }
 
-    pub fn add_run_summary(&mut self, now: Micros, run_summary: RunSummary) {
+    fn add_run_summary(&mut self, now: Micros, run_summary: RunSummary) {
         if run_summary.steps_per_s > 0.0 && run_summary.loss != 0.0 {
             self.curve.push(run_summary.elapsed_ms as f32 / 1e3, run_summary.loss);
         }
@@ -164,22 +324,18 @@ impl Telemetry {
         self.run_summary_count += 1;
     }
 
-    pub fn add_earlier_curve(&mut self, curve: &Curve) {
+    fn add_earlier_curve(&mut self, curve: &Curve) {
         self.curve.prepend(curve);
         self.has_earlier_curve = true;
     }
 
-    pub fn watch(&mut self, now: Micros) {
-        self.viewer_until = now + WATCH_FOR;
-    }
-
     /// Takes the parent's word on whether it has sent everything.
-    pub fn hear_complete(&mut self, complete: bool) {
+    fn hear_complete(&mut self, complete: bool) {
         self.complete |= complete && self.subscribed;
     }
 
     /// What should go to the parent with this ping.
-    pub fn inward(&mut self, now: Micros, watched: bool, batch: usize) -> Option<TelemetryMessage> {
+    fn inward(&mut self, now: Micros, watched: bool, batch: usize) -> Option<TelemetryMessage> {
         let watching = watched || now < self.viewer_until;
         let changed = std::mem::replace(&mut self.subscribed, watching) != watching;
         self.complete &= watching;
@@ -194,7 +350,7 @@ impl Telemetry {
 
     /// What should go to a child with this heartbeat. The head of a tree has no parent to wait
     /// for, so its own notes count as complete.
-    pub fn outward(
+    fn outward(
         &self,
         now: Micros,
         (child, subscription): (StationId, &mut Subscription),

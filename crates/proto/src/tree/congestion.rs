@@ -3,6 +3,7 @@
 //! If the link cannot bring one sum a round, the station would fall behind for ever, so it asks the
 //! leader for longer rounds. If it cannot take the sums to the children, the station lets them go.
 
+use crate::state::replay::Route;
 use crate::tree::backoff::Backoff;
 use crate::tree::link_gauge::LinkGauge;
 use crate::{Layout, MS, Micros, SECOND};
@@ -13,13 +14,6 @@ const NOISE: Micros = 50 * MS;
 const BACKOFF: Backoff = Backoff::new(15 * SECOND, 240 * SECOND);
 /// How long a station goes on relaying and leading once it knows that others' links are no better.
 const CARRY_ON: Backoff = Backoff::fixed(60 * SECOND);
-
-/// How a seal came from the parent.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Route {
-    Tree,
-    Raft,
-}
 
 pub(crate) struct Congestion {
     /// Where the links set the pace, queues are usual and fast links are few. A relay that rested would

@@ -1,10 +1,381 @@
-//! Policy: the tree that stations aim for, and each one's choice of a parent. A mistake here costs time.
+//! The tree: it keeps this station attached to a parent that works, and decides whether it takes children.
+//!
+//! This is policy. Any parent at all is safe, and a poor one only costs time.
 
 pub(crate) mod backoff;
 pub(crate) mod congestion;
 mod founding;
 pub(crate) mod link_gauge;
 pub(crate) mod links;
+mod misses;
 pub(crate) mod plan;
 pub(crate) mod rebalancer;
 pub(crate) mod uplink;
+
+use self::congestion::Congestion;
+use self::links::{Links, PING_INTERVAL};
+use self::misses::Misses;
+use self::uplink::{Move, Situation, Uplink};
+use crate::council::{Council, Members};
+use crate::guard::Guard;
+use crate::io::context::{Context, Place};
+use crate::origin::Origin;
+use crate::origin::outbox::Outcome;
+use crate::relay::{Load, Relay};
+use crate::state::follower::Follower;
+use crate::state::replay::Route;
+use crate::wire::message::MAX_DEPTH;
+use crate::{
+    Chain, EdgeId, Heartbeat, Link, Message, Micros, MoveReason, Plan, Report, SECOND, Schedule,
+    StationId,
+};
+
+pub(crate) struct Tree {
+    plan: Plan,
+    links: Links,
+    uplink: Uplink,
+    congestion: Congestion,
+    misses: Misses,
+    /// Whether this station leads the council, and so needs no parent.
+    is_root: bool,
+}
+
+/// What a change of parent means for the other roles.
+pub(crate) struct Moved {
+    /// When each round closes here, according to the new parent.
+    pub schedule: Option<Schedule>,
+    /// Whether what went inward on the old edge should go again.
+    pub may_resend: bool,
+}
+
+fn plan(cx: &Context, chain: &Chain) -> Plan {
+    let metadata = chain.metadata();
+    Plan::new(cx.settings(), &metadata.roster, &metadata.council, &metadata.demoted)
+}
+
+/// Keeping a parent.
+impl Tree {
+    pub fn new(cx: &Context, chain: &Chain) -> Tree {
+        let plan = plan(cx, chain);
+        Tree {
+            links: Links::new(cx.settings().busy_time()),
+            uplink: Uplink::new(cx.me, plan.choices(chain.roster(), cx.me)),
+            congestion: Congestion::new(chain.layout()),
+            misses: Misses::default(),
+            is_root: false,
+            plan,
+        }
+    }
+
+    pub fn plan(&self) -> &Plan {
+        &self.plan
+    }
+
+    pub fn replan(&mut self, cx: &Context, chain: &Chain) {
+        self.plan = plan(cx, chain);
+        self.uplink.set_choices(self.plan.choices(chain.roster(), cx.me));
+    }
+
+    pub fn parent(&self) -> Option<(StationId, EdgeId)> {
+        self.uplink.parent().map(|parent| (parent.station, parent.edge))
+    }
+
+    fn is_below(&self, station: StationId) -> bool {
+        self.uplink.parent().is_some_and(|parent| parent.station == station)
+    }
+
+    /// Our ancestors and then ourselves, and whether the first of them leads.
+    pub fn path(&self, cx: &Context) -> (Vec<StationId>, bool) {
+        let heard = self.parent().filter(|(parent, _)| !self.links.is_silent(cx.now, *parent));
+        match heard
+            .and_then(|(parent, _)| self.links.answer(parent))
+            .map(|answer| &answer.heartbeat)
+        {
+            Some(heartbeat) if heartbeat.path.len() < MAX_DEPTH => {
+                ([&heartbeat.path[..], &[cx.me]].concat(), heartbeat.rooted)
+            }
+            _ => (vec![cx.me], self.is_root),
+        }
+    }
+
+    /// Says where to move, if the parent has failed or a better one has answered.
+    pub fn review_parent(
+        &mut self,
+        cx: &mut Context,
+        follower: &Follower,
+        place: Place,
+        load: Load,
+    ) -> Option<Move> {
+        if self.is_root {
+            return None;
+        }
+        let (progress_at, period, quiet) = match place.is_timed {
+            true => (follower.progress_at(), place.period(), load.children == 0),
+            false => (cx.now, 1, false),
+        };
+        let (chain, whole) = (follower.chain(), follower.is_whole());
+        let situation = Situation { chain, progress_at, period, whole, quiet };
+        self.uplink.review(cx.now, &situation, &mut self.links, &mut cx.effects)
+    }
+
+    pub fn change_parent(
+        &mut self,
+        cx: &mut Context,
+        chain: &Chain,
+        to: Option<StationId>,
+        reason: MoveReason,
+    ) -> Moved {
+        if let Some(old) = self.uplink.parent() {
+            self.links.ping_soon(old.station);
+        }
+        if let Some(parent) = self.uplink.attach(cx.now, to) {
+            let attach = Message::Attach { edge: parent.edge, round: chain.round() };
+            cx.effects.send(Link::Out(parent.station), attach);
+            self.links.ping_soon(parent.station);
+        }
+        self.congestion.gauge.forget_clock();
+        self.misses.forget();
+
+        let heartbeat =
+            to.and_then(|parent| self.links.answer(parent)).map(|answer| &answer.heartbeat);
+        // If the old path still works, what is sent again comes twice, and spoils a sum. A leaf that did
+        // that would look like a liar.
+        let to_leader =
+            heartbeat.is_some_and(|heartbeat| heartbeat.rooted && heartbeat.path.len() == 1);
+        let may_resend =
+            chain.roster().is_trusted(cx.me) && to_leader && reason != MoveReason::BetterPlace;
+        Moved { schedule: heartbeat.and_then(|heartbeat| heartbeat.schedule), may_resend }
+    }
+
+    /// Keeps away from a station for a while.
+    pub fn avoid(&mut self, cx: &Context, station: StationId, reason: MoveReason) {
+        self.uplink.backoffs.add(cx.now, station, Some(reason));
+    }
+
+    pub fn on_wrong_message(&mut self, cx: &Context, sender: StationId) {
+        self.uplink.backoffs.add_liar(cx.now, sender);
+    }
+
+    /// Turns from a parent under which our offers keep missing their rounds.
+    pub fn on_outcome(
+        &mut self,
+        cx: &Context,
+        chain: &Chain,
+        outcome: Outcome,
+        commit_latency_s: f32,
+    ) {
+        let parent = self.parent().map(|(parent, _)| parent);
+        if outcome.sealed
+            && let Some(culprit) = self.misses.culprit(parent)
+        {
+            self.uplink.backoffs.prolong(cx.now, culprit);
+        }
+        // In quarantine, no other parent would do better.
+        if outcome.sealed || chain.is_quarantined(cx.me) {
+            self.misses.forget();
+        } else if outcome.missed {
+            let hops = self.path(cx).0.len();
+            if let Some(suspect) = self.misses.note(cx.now, parent, hops, commit_latency_s) {
+                self.avoid(cx, suspect, MoveReason::LostOffers);
+            }
+        }
+    }
+
+    pub fn on_lead(&mut self, cx: &mut Context, leads: bool) {
+        self.is_root = leads;
+        if !leads {
+            // Entries that still wait are of no use, and may be why we no longer lead.
+            self.links.hang_up_backlogged(cx.now, &mut cx.effects);
+        }
+    }
+}
+
+/// Pings and their answers.
+impl Tree {
+    pub fn handle_connected(&mut self, cx: &mut Context, peer: StationId) {
+        if !self.links.handle_connected(peer) {
+            cx.effects.hang_up(Link::Out(peer));
+        }
+    }
+
+    pub fn handle_disconnected(&mut self, cx: &Context, peer: StationId) {
+        self.links.handle_disconnected(cx.now, peer);
+    }
+
+    /// Whether the parent is about to be pinged. A report is worth gathering only then.
+    pub fn owes_report(&self, cx: &Context) -> bool {
+        self.parent().is_some_and(|(parent, _)| self.links.ping_is_due(cx.now, parent))
+    }
+
+    /// What this branch tells the leader, apart from its rows.
+    pub fn report(
+        &self,
+        cx: &Context,
+        follower: &Follower,
+        origin: &Origin,
+        relay: &Relay,
+        guard: &Guard,
+    ) -> Report {
+        let link_need = self.link_need(follower);
+        let mut report = Report {
+            deserted: self.uplink.deserted().map(|relay| (relay, cx.me)).into_iter().collect(),
+            longest_wait: origin.wait(),
+            link_need,
+            ..guard.report(cx)
+        };
+        relay.present_children(cx).for_each(|child| report.merge(&child.report));
+        if self.congestion.is_choked(cx.now) {
+            // The children's needs are our doing, and will pass when they leave.
+            report.link_need = link_need;
+        }
+        report
+    }
+
+    /// Dials, pings and hangs up. Gives the parent, if a `report` has gone to it.
+    pub fn send_pings(&mut self, cx: &mut Context, report: Option<Report>) -> Option<StationId> {
+        let as_child = self.parent().zip(report);
+        let as_child = as_child.map(|((parent, edge), report)| (parent, (edge, Box::new(report))));
+        let reported_to = as_child.as_ref().map(|(parent, _)| *parent);
+        self.links.advance(cx.now, &mut cx.effects, as_child);
+        reported_to
+    }
+
+    /// What this station says of itself to any that is, or might become, its child.
+    pub fn heartbeat(
+        &self,
+        cx: &Context,
+        follower: &Follower,
+        origin: &Origin,
+        place: Place,
+    ) -> Heartbeat {
+        let (path, rooted) = self.path(cx);
+        let horizon = origin.leaders_horizon();
+        Heartbeat {
+            sent_at: cx.now,
+            echo: None,
+            edge: None,
+            round: follower.chain().round(),
+            serving: self.is_serving(cx, follower),
+            congested: self.congestion.is_congested(cx.now) && !self.is_root,
+            path,
+            rooted,
+            schedule: place.schedule,
+            horizon: horizon.map(|(round, as_of)| (round, cx.now - as_of)),
+        }
+    }
+
+    pub fn handle_heartbeat(
+        &mut self,
+        cx: &Context,
+        follower: &Follower,
+        peer: StationId,
+        heartbeat: Heartbeat,
+    ) {
+        let round = follower.chain().round();
+        if self.is_below(peer) {
+            self.congestion.gauge.note_heartbeat(cx.now, heartbeat.sent_at);
+            if heartbeat.rooted && heartbeat.round <= round + 1 && follower.is_whole() {
+                self.congestion.note_in_step();
+            }
+        }
+        self.links.handle_heartbeat(cx.now, peer, heartbeat, round);
+    }
+
+    /// How long pings to the parent have lately spent in queues.
+    pub fn queueing(&self) -> Micros {
+        self.parent().map_or(0, |(parent, _)| self.links.queueing(parent))
+    }
+
+    /// Keeps in touch with the council, if this station has a `seat` on it, and says how its links are.
+    pub fn watch_council(
+        &mut self,
+        cx: &Context,
+        chain: &Chain,
+        seat: Option<&Council>,
+        place: Place,
+    ) -> Option<Members> {
+        self.uplink.donors.clear();
+        let (council, roster, now) = (seat?, chain.roster(), cx.now);
+        self.uplink.donors.extend(council.donors());
+        if council.has_lost_pace() && place.is_timed {
+            self.congestion.back_off(now);
+        }
+        let mut seats = chain.metadata().council.clone();
+        seats.sort_by(|a, b| roster.link_mbit(*b).total_cmp(&roster.link_mbit(*a)));
+        let backs_off = |id: &StationId| {
+            self.links.answer(*id).is_some_and(|a| a.heartbeat.congested && !a.heartbeat.serving)
+        };
+        let others_backing_off: Vec<_> = seats.iter().copied().filter(backs_off).collect();
+        if 2 * (others_backing_off.len() + usize::from(self.congestion.is_backing_off(now)))
+            > seats.len()
+        {
+            self.congestion.carry_on(now);
+        }
+        let backing_off = self.congestion.is_backing_off(now) && seats.len() > 1;
+        let mut round_trips = Vec::new();
+        for peer in seats.iter().copied().chain(council.members()).filter(|id| *id != cx.me) {
+            // The members' pings alone could fill a failing link.
+            let is_congested = backing_off || others_backing_off.contains(&peer);
+            self.links.want(
+                now,
+                peer,
+                if is_congested { 10 * PING_INTERVAL } else { 2 * PING_INTERVAL },
+            );
+            round_trips.extend(self.links.round_trip(peer));
+        }
+        council.witnesses().iter().for_each(|id| self.links.want(now, *id, 2 * PING_INTERVAL));
+        round_trips.sort_unstable();
+        let usual = round_trips.get(round_trips.len() * 2 / 3);
+        let round_trip =
+            usual.map_or(0, |trip| *trip.min(&(5 * SECOND))) + cx.settings().busy_time();
+        Some(Members { seats, round_trip, others_backing_off, backing_off })
+    }
+}
+
+/// Whether this station's own link is fast enough.
+impl Tree {
+    /// Whether this station takes children. A leader backs off by resigning, and until then has to serve.
+    pub fn is_serving(&self, cx: &Context, follower: &Follower) -> bool {
+        follower.chain().roster().may_relay(cx.me)
+            && follower.is_whole()
+            && !follower.has_diverged()
+            && (self.is_root || !self.congestion.is_backing_off(cx.now))
+    }
+
+    /// A seal has come from the parent. Its `load` is when it was sent and the bytes of its sum, if any.
+    pub fn time_seal(
+        &mut self,
+        cx: &Context,
+        relay: &Relay,
+        place: Place,
+        route: Route,
+        load: Option<(Micros, usize)>,
+    ) {
+        let Some((sent_at, bytes)) = load.filter(|_| place.is_timed) else { return };
+        self.congestion.gauge.note_seal(cx.now, sent_at);
+        let planned = (8.0 * bytes as f32 / self.plan.bottleneck_mbit()) as Micros;
+        self.congestion.review(cx.now, route, (planned, place.period()), relay.is_childless());
+    }
+
+    pub fn note_load(&mut self, cx: &Context, place: Place, load: Load) {
+        if place.is_timed {
+            self.congestion.note_choking(cx.now, load.is_choked);
+        }
+    }
+
+    pub fn on_jump(&mut self, place: Place) {
+        self.congestion.note_jump(place.period());
+    }
+
+    /// The length of round that this station's link needs, or zero if it asks for nothing.
+    ///
+    /// With a large model, parents keep over a sweep of seals. So a station that is under half a sweep
+    /// behind, or is fetching fragments, can catch up in its link's spare time without slowing everyone.
+    fn link_need(&self, follower: &Follower) -> Micros {
+        let layout = follower.chain().layout();
+        let heartbeat = self.parent().and_then(|(parent, _)| self.links.answer(parent));
+        let is_losing_ground = follower.is_whole()
+            && heartbeat.is_some_and(|answer| answer.lead > i64::from(layout.fragments / 2 + 1));
+        if layout.is_large() && !is_losing_ground { 0 } else { self.congestion.need() }
+    }
+}

@@ -197,6 +197,18 @@ pub struct Heartbeat {
     pub horizon: Option<(Round, Micros)>,
 }
 
+impl Remainder {
+    /// When it was sent and the bytes of its vector, if it has one.
+    pub(crate) fn load(&self, sent_at: Micros) -> Option<(Micros, usize)> {
+        match self {
+            Remainder::Whole(sum) | Remainder::Beyond { rest: sum, .. } => {
+                Some((sent_at, sum.0.len()))
+            }
+            Remainder::Withheld => None,
+        }
+    }
+}
+
 impl Report {
     /// Takes in another branch's report, apart from its rows.
     pub fn merge(&mut self, other: &Report) {

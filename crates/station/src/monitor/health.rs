@@ -16,7 +16,7 @@ impl Sources {
             Ok(status) => status,
             Err(error) => return Some(error.to_string()),
         };
-        let silence = self.shared.now() - self.shared.node.lock().sealed_at();
+        let silence = self.shared.now() - self.shared.node.lock().monitor().sealed_at();
         let node = status.node;
         if let Some(cause) = node.halted {
             Some(Error::Halted(cause).to_string())

@@ -156,9 +156,14 @@ impl Sources {
         scrape.put("healthy", "Whether /health answers ok.", self.ailment().is_none());
 
         let node = self.shared.node.lock();
-        let (now, sealed_at, chain) = (self.shared.now(), node.sealed_at(), node.chain().clone());
-        let run_summary =
-            node.bulletins().next_back().filter(|(at, _)| now - at < node.silence_limit()).cloned();
+        let (now, sealed_at, chain) =
+            (self.shared.now(), node.monitor().sealed_at(), node.chain().clone());
+        let run_summary = node
+            .monitor()
+            .bulletins()
+            .next_back()
+            .filter(|(at, _)| now - at < node.monitor().silence_limit())
+            .cloned();
         drop(node);
 
         // A station that has halted on its metadata may have only the genesis, and not be in that.

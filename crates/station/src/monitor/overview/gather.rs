@@ -16,12 +16,16 @@ impl Sources {
         self.shared.check_running()?;
         let mut node = self.shared.node.lock();
         let (now, complete) = (self.shared.now(), node.watch());
-        let (status, head, chain) = (node.status(), node.path_head(), node.chain().clone());
+        let (status, head, chain) =
+            (node.status(), node.monitor().path_head(), node.chain().clone());
         let station_statuses: Vec<_> =
-            chain.roster().iter().map(|(id, _)| (id, node.station_status(id))).collect();
-        let recent =
-            node.bulletins().map(|(at, run_summary)| summary(now - at, run_summary)).collect();
-        let curve = node.curve().points().to_vec();
+            chain.roster().iter().map(|(id, _)| (id, node.monitor().station_status(id))).collect();
+        let recent = node
+            .monitor()
+            .bulletins()
+            .map(|(at, run_summary)| summary(now - at, run_summary))
+            .collect();
+        let curve = node.monitor().curve().points().to_vec();
         drop(node);
 
         let stations: Vec<_> = station_statuses

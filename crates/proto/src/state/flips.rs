@@ -1,12 +1,9 @@
 //! Flipping a bit inside a node, as faulty hardware would. Only tests call this.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
 use relaywood_optim::Params;
 
-use super::Node;
-use crate::{FragmentId, Round};
+use crate::FragmentId;
 
 /// Where a bit flips.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,30 +22,6 @@ pub enum Flip {
     Proposal,
     /// In the result of each of the next few steps, in the same way every time.
     Steps(u32),
-}
-
-impl Node {
-    /// Flips a bit, and says whether there was one to flip. Any `bit` will do: it wraps around.
-    pub fn flip_bit(&mut self, place: Flip, bit: usize) -> bool {
-        match place {
-            Flip::Fragment(id) => self.replica.get_mut(id).and_then(|fragment| {
-                fragment.params = Arc::new(flipped_params(&fragment.params, bit)?);
-                Some(())
-            }),
-            Flip::Ledger => self.chain.flip_bit(bit),
-            Flip::ProposedLedger => self.sealer_mut().and_then(|sealer| sealer.flip_bit(bit)),
-            Flip::Sum => self.relay.iter_mut().find_map(|(_, open)| open.flip_bit(bit)),
-            Flip::Update => self.outbox.flip_bit(bit),
-            Flip::Proposal => self.council.as_mut().and_then(|council| council.flip_bit(bit)),
-            Flip::Steps(count) => Some(()).inspect(|()| self.replica.glitch.set((count, bit))),
-        }
-        .is_some()
-    }
-
-    /// The round of this station's copy of a fragment, which may be behind the metadata or ahead of them.
-    pub fn fragment_round(&self, id: FragmentId) -> Option<Round> {
-        Some(self.replica.get(id)?.round)
-    }
 }
 
 pub(crate) fn flip(bytes: &mut [u8], bit: usize) -> Option<()> {

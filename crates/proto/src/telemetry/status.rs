@@ -2,8 +2,12 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::Node;
-use crate::council::Council;
+use crate::council::{Consensus, Council};
+use crate::io::context::{Context, Place};
+use crate::origin::Origin;
+use crate::relay::Relay;
+use crate::state::follower::Follower;
+use crate::tree::Tree;
 use crate::{Halt, Micros, Round, StationId};
 
 /// A summary of a node's state.
@@ -57,32 +61,40 @@ pub struct Status {
     pub undrained: Vec<StationId>,
 }
 
-impl Node {
-    /// A summary of this node's state.
-    pub fn status(&self) -> Status {
-        let (path, rooted) = self.path();
+impl Status {
+    /// All but `reach`.
+    pub(crate) fn new(
+        cx: &Context,
+        follower: &Follower,
+        origin: &Origin,
+        relay: &Relay,
+        consensus: &Consensus,
+        tree: &Tree,
+        place: Place,
+    ) -> Status {
+        let (chain, (path, rooted)) = (follower.chain(), tree.path(cx));
         Status {
-            round: self.chain.round(),
-            model_round: self.replica.reached().unwrap_or_default().min(self.chain.round()),
-            stable: self.chain.stable(),
-            term: self.chain.term(),
-            parent: self.uplink.parent().map(|parent| parent.station),
-            children: self.children.iter().count() as u32,
+            round: chain.round(),
+            model_round: follower.reached().unwrap_or_default(),
+            stable: chain.stable(),
+            term: chain.term(),
+            parent: place.parent(),
+            children: relay.children().count() as u32,
             depth: path.len() as u32 - 1,
-            rooted: rooted && self.halted().is_none(),
-            leading: self.leadership.is_some(),
-            member: self.council.is_some(),
-            voting: self.council.as_ref().is_some_and(Council::is_voting),
-            whole: self.replica.is_whole(&self.chain),
-            waiting: self.outbox.len() as u32,
-            unstable: self.outbox.unstable() as u32,
-            at_rest: self.chain.metadata().marks.iter().all(|mark| mark.at_rest),
-            over: self.is_over(),
-            closed: self.chain.metadata().admin.closed,
-            halted: self.halted(),
-            period: self.period(),
-            reach: self.table.present(self.now).count() as u32,
-            undrained: self.chain.metadata().admin.undrained.clone(),
+            rooted: rooted && cx.effects.halted().is_none(),
+            leading: place.leads,
+            member: consensus.seat().is_some(),
+            voting: consensus.seat().is_some_and(Council::is_voting),
+            whole: follower.is_whole(),
+            waiting: origin.waiting() as u32,
+            unstable: origin.unstable() as u32,
+            at_rest: chain.metadata().marks.iter().all(|mark| mark.at_rest),
+            over: chain.is_over(cx.settings()),
+            closed: chain.metadata().admin.closed,
+            halted: cx.effects.halted(),
+            period: place.period(),
+            undrained: chain.metadata().admin.undrained.clone(),
+            reach: 0,
         }
     }
 }

@@ -1,0 +1,304 @@
+//! This station's part in agreeing on seals. Most stations are outsiders, a few have seats, and one leads.
+
+use bytes::Bytes;
+use rand::Rng;
+
+use super::leader::{Briefing, Leader};
+use super::{Circumstances, Council, Outsider, Progress, founding_log};
+use crate::council::sealer::Sealer;
+use crate::council::table::Summary;
+use crate::io::context::Context;
+use crate::relay::Relay;
+use crate::state::follower::Follower;
+use crate::{
+    AdminCommand, Chain, CouncilMessage, Event, File, Flip, Micros, Rejection, Round, Schedule,
+    Seal, StationId, Ticket,
+};
+
+#[derive(Default)]
+pub(crate) struct Consensus {
+    seat: Option<Council>,
+    outsider: Outsider,
+    leader: Option<Leader>,
+    /// Whether the operator has just made this station the founder of an epoch. Only memory holds it, so
+    /// that a station that loses its disk later can never found the same epoch again.
+    founding: bool,
+}
+
+/// The council's seats, and how their links are. See [`Circumstances`] for each field.
+pub(crate) struct Members {
+    pub seats: Vec<StationId>,
+    pub round_trip: Micros,
+    pub others_backing_off: Vec<StationId>,
+    pub backing_off: bool,
+}
+
+fn take_seat(cx: &mut Context, records: &[Bytes]) -> Council {
+    Council::new(cx.now, cx.me, cx.rng.random(), records, &mut cx.effects)
+}
+
+/// How far this station has come, in a form that it could pass on.
+fn progress(follower: &Follower) -> Progress {
+    let term = follower.chain().term();
+    follower.reached().map_or_else(Progress::default, |round| Progress { term, round })
+}
+
+/// As a member, or an outsider.
+impl Consensus {
+    /// Takes a seat, if the disk has the `records` of one.
+    pub fn open(cx: &mut Context, records: &[Bytes], first_start: bool) -> Consensus {
+        let seat = (!records.is_empty()).then(|| take_seat(cx, records).newly_founded(first_start));
+        Consensus { seat, ..Consensus::default() }
+    }
+
+    pub fn seat(&self) -> Option<&Council> {
+        self.seat.as_ref()
+    }
+
+    /// Whether Raft takes our seals to this member, so that the tree need not.
+    pub fn feeds(&self, member: StationId) -> bool {
+        self.seat().is_some_and(|council| council.feeds(member))
+    }
+
+    pub fn handle_message(
+        &mut self,
+        cx: &mut Context,
+        follower: &Follower,
+        peer: StationId,
+        message: CouncilMessage,
+    ) {
+        let seated = follower.chain().metadata().council.contains(&peer);
+        match &mut self.seat {
+            Some(council) if seated || council.members().any(|member| member == peer) => {
+                council.handle_message(cx.now, peer, message, &mut cx.effects);
+            }
+            Some(council) => council.handle_stranger(peer, message, &mut cx.effects),
+            None => self.outsider.answer(peer, &message, progress(follower), &mut cx.effects),
+        }
+    }
+
+    pub fn handle_synced(&mut self, cx: &Context, ticket: Ticket) {
+        if let Some(council) = &mut self.seat {
+            council.handle_synced(cx.now, ticket);
+        }
+    }
+
+    pub fn handle_disconnected(&mut self, cx: &Context, peer: StationId) {
+        if let Some(council) = &mut self.seat {
+            council.handle_disconnected(cx.now, peer);
+        }
+    }
+
+    /// The old history's log has been erased.
+    pub fn on_new_history(&mut self, founding: bool) {
+        (self.seat, self.outsider, self.founding) = (None, Outsider::default(), founding);
+    }
+
+    pub fn on_halt(&mut self) {
+        (self.seat, self.leader) = (None, None);
+    }
+
+    /// Follows the metadata, which says who has a seat.
+    pub fn take_or_leave_seat(&mut self, cx: &mut Context, follower: &Follower) {
+        let round = follower.chain().round();
+        // The founder starts its Raft group once the model that it starts from is on its disk.
+        if self.founding && follower.checkpointed() >= Some(round) {
+            let log = founding_log(&[cx.me], round);
+            cx.effects.replace(File::Council, log.clone());
+            (self.seat, self.founding) = (Some(take_seat(cx, &log).newly_founded(true)), false);
+        }
+        let seated = follower.chain().metadata().council.contains(&cx.me);
+        if seated && self.seat.is_none() {
+            self.seat = Some(take_seat(cx, &std::mem::take(&mut self.outsider).records));
+        }
+        // Metadata that is older than the log may simply not know of the seat yet.
+        if let Some(council) = self.seat.take_if(|c| !seated && round >= c.committed_round()) {
+            self.outsider = council.leave(&mut cx.effects);
+        }
+    }
+
+    /// The round that checkpoints must cover before this member can go on, once they could.
+    pub fn awaited_checkpoint(&self, follower: &Follower) -> Option<Round> {
+        let round = self.seat()?.awaited_checkpoint()?;
+        (follower.is_whole() && round <= follower.chain().round()).then_some(round)
+    }
+
+    /// Lets Raft act. The members that are `relying` get their seals from it alone.
+    pub fn advance(
+        &mut self,
+        cx: &mut Context,
+        follower: &Follower,
+        members: &Members,
+        relying: &[StationId],
+    ) {
+        let Some(council) = &mut self.seat else { return };
+        let around = Circumstances {
+            seats: &members.seats,
+            chain: follower.chain(),
+            progress: progress(follower),
+            reached: follower.reached().filter(|_| !follower.has_diverged()),
+            durable: follower.checkpointed(),
+            round_trip: members.round_trip,
+            relying,
+            others_backing_off: &members.others_backing_off,
+            backing_off: members.backing_off,
+        };
+        council.advance(cx.now, &around, &mut cx.effects);
+    }
+
+    /// The next committed proposal that the follower can take, and that the tree has not brought already.
+    pub fn next_committed(&mut self, follower: &Follower) -> Option<(Round, Bytes)> {
+        let (council, chain, replica) = (self.seat.as_mut()?, follower.chain(), follower.replica());
+        loop {
+            let (round, proposal) = council.peek_committed()?;
+            let is_next = round == chain.round() + 1;
+            // A fragment that is behind is fetched as of the parent's seals, so we keep in step with those.
+            let must_wait = !is_next || replica.behind(chain).next().is_some();
+            if round > chain.round() && must_wait {
+                return None;
+            }
+            council.pop_committed();
+            if is_next || replica.awaits(round) {
+                return Some((round, proposal));
+            }
+        }
+    }
+
+    /// After a restart, the metadata or a fragment may be ahead of what the log knows to be committed. Until
+    /// they meet, nobody can catch up from us, and the next commit may be waiting for just that.
+    pub fn proven_committed(&self, follower: &Follower) -> Proven {
+        let (chain, council) = (follower.chain(), self.seat().filter(|_| !follower.is_whole()));
+        let proposals = council.map(Council::uncommitted).unwrap_or_default();
+        // A proposal begins with its seal, and each seal names the one before.
+        let seal_of = |(_, bytes): &(Round, Bytes)| postcard::from_bytes::<Seal>(bytes).ok();
+        let seals: Vec<_> = proposals.iter().filter_map(seal_of).collect();
+        // A fragment that is ahead is from before our election, and a leader has all that was
+        // committed by then.
+        let is_stepped = |seal: &&Seal| {
+            let fragment = follower.replica().get(chain.layout().fragment_of(seal.round));
+            fragment.is_some_and(|one| (one.round, one.digest) == (seal.round, seal.state))
+        };
+        Proven {
+            has_head: chain.head().is_some_and(|head| seals.contains(head)),
+            stepped: seals.iter().rfind(is_stepped).filter(|_| self.leads()).map(|seal| seal.round),
+            proposals: proposals.into_iter(),
+        }
+    }
+
+    pub fn flip_bit(&mut self, place: Flip, bit: usize) -> Option<()> {
+        match place {
+            Flip::ProposedLedger => self.sealer_mut()?.flip_bit(bit),
+            _ => self.seat.as_mut()?.flip_bit(bit),
+        }
+    }
+}
+
+/// Proposals that the log does not know to be committed, with what our own state proves of them.
+pub(crate) struct Proven {
+    proposals: std::vec::IntoIter<(Round, Bytes)>,
+    /// Whether the chain's newest seal is among them.
+    has_head: bool,
+    /// The newest of them that a fragment has had.
+    stepped: Option<Round>,
+}
+
+impl Proven {
+    /// The next that has committed, and that the metadata or a fragment still lacks.
+    pub fn next(&mut self, follower: &Follower) -> Option<(Round, Bytes)> {
+        let sealed = follower.chain().round();
+        self.proposals.find(|&(round, _)| {
+            let fragment_lags =
+                self.has_head && round <= sealed && follower.replica().awaits(round);
+            let metadata_lag = round == sealed + 1 && Some(round) <= self.stepped;
+            fragment_lags || metadata_lag
+        })
+    }
+}
+
+/// As the leader.
+impl Consensus {
+    pub fn leads(&self) -> bool {
+        self.leader.is_some()
+    }
+
+    pub fn sealer(&self) -> Option<&Sealer> {
+        self.leader.as_ref()?.sealer()
+    }
+
+    pub fn sealer_mut(&mut self) -> Option<&mut Sealer> {
+        self.leader.as_mut()?.sealer_mut()
+    }
+
+    /// If this station has won or lost the lead since the last call, whether it leads now.
+    pub fn poll_lead(&mut self, cx: &mut Context) -> Option<bool> {
+        let term = self.seat().and_then(Council::leading_term);
+        (self.leader.as_ref().map(Leader::term) != term).then(|| {
+            self.leader = term.map(Leader::new);
+            cx.effects.event(Event::Leading(self.leads()));
+            self.leads()
+        })
+    }
+
+    /// Starts to seal, once the chain has every seal of the earlier terms. Says whether that is now.
+    pub fn start_sealing(
+        &mut self,
+        cx: &Context,
+        follower: &Follower,
+        old: Option<Schedule>,
+    ) -> bool {
+        let (Some(leader), Some(council)) = (&mut self.leader, &self.seat) else { return false };
+        let starts = leader.sealer().is_none()
+            && council.is_established()
+            && council.committed_round() == follower.chain().round();
+        if starts {
+            leader.start(Sealer::new(cx.now, follower.chain(), follower.applied_at(), old));
+        }
+        starts
+    }
+
+    /// Notes what has committed, and gives the horizon if this station is sure that it still leads.
+    pub fn confirm_horizon(&mut self, chain: &Chain) -> Option<Round> {
+        self.leader.as_mut()?.confirm_horizon(chain)
+    }
+
+    /// This process has not run for a while.
+    pub fn on_pause(&mut self, chain: &Chain) {
+        self.leader.iter_mut().for_each(|leader| leader.on_pause(chain));
+    }
+
+    pub fn handle_command(
+        &mut self,
+        cx: &Context,
+        chain: &Chain,
+        command: AdminCommand,
+    ) -> Result<(), Rejection> {
+        command.check(chain.metadata(), &*cx.keys)?;
+        let leader = self.leader.as_mut();
+        leader
+            .ok_or(Rejection::Forbidden("a command to a station that does not lead"))?
+            .take_command(command);
+        Ok(())
+    }
+
+    pub fn may_seal(&self, cx: &Context, chain: &Chain, summary: &Summary) -> bool {
+        self.leader.as_ref().is_some_and(|leader| leader.may_seal(cx, chain, summary))
+    }
+
+    /// Puts off the next round.
+    pub fn postpone(&mut self, until: Micros) {
+        self.sealer_mut().into_iter().for_each(|sealer| sealer.postpone(until));
+    }
+
+    /// Proposes the next round, with what the relay holds for it.
+    pub fn seal(
+        &mut self,
+        cx: &mut Context,
+        follower: &Follower,
+        relay: &Relay,
+        briefing: &Briefing,
+    ) {
+        if let (Some(leader), Some(council)) = (&mut self.leader, &mut self.seat) {
+            leader.seal(cx, council, follower, relay, briefing);
+        }
+    }
+}

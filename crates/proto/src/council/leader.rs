@@ -1,0 +1,217 @@
+//! One term as the leader: whether to seal, and what goes in each seal besides the sum.
+
+use super::Council;
+use crate::council::sealer::{Desk, MAX_WINDOW, Sealer};
+use crate::council::table::{Summary, Table};
+use crate::guard::Quarantines;
+use crate::io::context::{Context, Place};
+use crate::relay::Relay;
+use crate::state::certificates;
+use crate::state::follower::Follower;
+use crate::tree::rebalancer::Rebalancer;
+use crate::{AdminCommand, Amendment, Chain, Micros, Plan, Report, Round, SECOND};
+
+/// After `finish`, how long a station that is present gets to drain. An update can wait many rounds for
+/// room under the cap, and a liar could claim one for ever.
+const DRAIN_WAIT: Micros = 40 * SECOND;
+
+/// What the leader knows of the whole run when it seals.
+pub(crate) struct Briefing<'a> {
+    pub report: &'a Report,
+    pub table: &'a Table,
+    pub summary: &'a Summary,
+    pub plan: &'a Plan,
+    pub place: Place,
+}
+
+pub(super) struct Leader {
+    term: u64,
+    /// There is none until the chain has every seal of the earlier terms.
+    sealer: Option<Sealer>,
+    /// After a pause, someone else may lead. That is ruled out once this round has committed.
+    in_doubt_until: Round,
+    /// The operator's command, until the next seal.
+    command: Option<AdminCommand>,
+    rebalancer: Rebalancer,
+    quarantines: Quarantines,
+}
+
+impl Leader {
+    pub fn new(term: u64) -> Leader {
+        Leader {
+            term,
+            sealer: None,
+            in_doubt_until: Round(0),
+            command: None,
+            rebalancer: Rebalancer::default(),
+            quarantines: Quarantines::default(),
+        }
+    }
+
+    pub fn term(&self) -> u64 {
+        self.term
+    }
+
+    pub fn sealer(&self) -> Option<&Sealer> {
+        self.sealer.as_ref()
+    }
+
+    pub fn sealer_mut(&mut self) -> Option<&mut Sealer> {
+        self.sealer.as_mut()
+    }
+
+    pub fn start(&mut self, sealer: Sealer) {
+        self.sealer = Some(sealer);
+    }
+
+    pub fn take_command(&mut self, command: AdminCommand) {
+        self.command = Some(command);
+    }
+
+    /// Stops vouching for the horizon, since a later leader may have moved it.
+    pub fn on_pause(&mut self, chain: &Chain) {
+        let Some(sealer) = &self.sealer else { return };
+        // A leader that stalls in every round must still be believed now and then. And before the
+        // first round parameters nobody has offered anything.
+        if chain.round() >= self.in_doubt_until && sealer.tip().latest_round_params().is_some() {
+            self.in_doubt_until = sealer.tip().round() + 1;
+        }
+    }
+
+    pub fn confirm_horizon(&mut self, chain: &Chain) -> Option<Round> {
+        let sealer = self.sealer.as_mut()?;
+        sealer.note_committed(chain.round());
+        (chain.round() >= self.in_doubt_until).then(|| sealer.tip().horizon())
+    }
+
+    /// A council that can reach under a third of the roster would train on those stations' data alone,
+    /// and make everyone else's updates stale. Once training is over, what is left drains regardless.
+    pub fn may_seal(&self, cx: &Context, chain: &Chain, summary: &Summary) -> bool {
+        let Some(sealer) = &self.sealer else { return false };
+        // A command goes through in any case: it may be the one that removes the missing stations.
+        let in_reach = self.command.is_some() || 3 * summary.reach >= chain.roster().size();
+        let in_flight = sealer.tip().round().since(chain.round());
+        in_flight < MAX_WINDOW / 4 && (in_reach || sealer.is_overtime(cx.now, cx.settings()))
+    }
+
+    /// Proposes the next round. A leader that cannot do so resigns.
+    pub fn seal(
+        &mut self,
+        cx: &mut Context,
+        council: &mut Council,
+        follower: &Follower,
+        relay: &Relay,
+        briefing: &Briefing,
+    ) {
+        let (chain, Briefing { report, summary, table, plan, .. }) = (follower.chain(), briefing);
+        let mut amendments = self.amendments(cx, council, chain, relay, briefing);
+        // This comes after the others, which were worked out for the roster as it was.
+        amendments.extend(self.commanded_amendment(cx, chain, table));
+        let Some(sealer) = &mut self.sealer else { return };
+        let desk = Desk {
+            me: cx.me,
+            settings: &cx.genesis.settings,
+            keys: &*cx.keys,
+            replica: follower.replica(),
+            report,
+            summary,
+            bottleneck_mbit: plan.bottleneck_mbit(),
+            term: self.term,
+            stable: stable_round(chain, table, self.term, sealer.first_round),
+        };
+        let held = relay.sums().get(sealer.schedule().round);
+        let proposal = sealer.propose(cx.now, &desk, held, amendments);
+        let Some(proposal) = cx.effects.require(proposal) else { return };
+        if !proposal.is_some_and(|(seal, bytes)| council.propose(&seal, bytes)) {
+            council.resign();
+        }
+    }
+
+    /// The changes to the tree, the quarantines and the seats that the branches' reports call for.
+    fn amendments(
+        &mut self,
+        cx: &Context,
+        council: &mut Council,
+        chain: &Chain,
+        relay: &Relay,
+        briefing: &Briefing,
+    ) -> Vec<Amendment> {
+        let Briefing { report, summary, plan, place, .. } = briefing;
+        let Some(sealer) = &self.sealer else { return Vec::new() };
+        let (tip, recent_rounds) = (sealer.tip(), (10 * SECOND / place.period()).max(2) as u64);
+        let is_alive = |id| {
+            let account = tip.metadata().ledger.account(id);
+            relay.has_guest(id)
+                || account
+                    .is_some_and(|account| tip.round().since(account.last_round) < recent_rounds)
+        };
+        let mut amendments = self.rebalancer.review(cx.now, (tip, plan), report, is_alive);
+        let stopped = !sealer.is_coasting(cx.now, cx.settings(), &summary.survey);
+        amendments.extend(self.quarantines.review(cx.now, tip, &report.accused, stopped));
+        // Seats change one at a time, each in the metadata before the next is thought of.
+        if tip.metadata().council == chain.metadata().council
+            && tip.metadata().admin == chain.metadata().admin
+        {
+            let is_fit = |id| is_alive(id) && !tip.metadata().demoted.contains(&id);
+            let change = council.review_seats(cx.now, (tip, cx.settings()), &is_fit);
+            if let Some(Amendment::Council(seats)) = &change {
+                amendments.extend(certificates::for_newcomers(
+                    seats,
+                    tip.metadata(),
+                    cx.me,
+                    &*cx.keys,
+                ));
+            }
+            amendments.extend(change);
+        }
+        amendments
+    }
+
+    /// The operator's command, or else the close of the run if that has come.
+    fn commanded_amendment(
+        &mut self,
+        cx: &Context,
+        chain: &Chain,
+        table: &Table,
+    ) -> Option<Amendment> {
+        let (command, sealer) = (self.command.take(), self.sealer.as_ref()?);
+        let metadata = sealer.tip().metadata();
+        if let Some(command) = command.filter(|command| command.check(metadata, &*cx.keys).is_ok())
+        {
+            return Some(Amendment::AdminCommand(Box::new(command)));
+        }
+        // A command to train for longer may have been proposed, and not have committed yet.
+        let is_over = chain.is_over(cx.settings()) && sealer.is_overtime(cx.now, cx.settings());
+        if !is_over || metadata.admin.closed {
+            return None;
+        }
+        // Whoever has not drained may hold accepted updates, and only the operator may give up on those.
+        let undrained = table.undrained(metadata, self.term);
+        let is_draining =
+            table.present(cx.now).any(|row| undrained.binary_search(&row.station).is_ok());
+        let patience = match is_draining {
+            true => DRAIN_WAIT + 4 * sealer.sweep(),
+            false => table.lifetime(),
+        };
+        let gives_up = metadata.admin.finish_at_s.is_some() && sealer.idle_for(cx.now) > patience;
+        (undrained.is_empty() || gives_up).then_some(Amendment::Close { undrained })
+    }
+}
+
+/// The newest round that most of the stations that may relay have on disk.
+///
+/// Only a station whose newest seal is of our own term is known to hold the same history as we do.
+/// As in Raft, a round of an earlier term is not counted by itself, since a history of some term in
+/// between could still outrank it. It becomes stable with the `first_round` of ours.
+fn stable_round(chain: &Chain, table: &Table, term: u64, first_round: Round) -> Round {
+    let epoch = chain.metadata().admin.epoch();
+    let durable = |id| {
+        let row = table.get(id).filter(|row| (row.epoch, row.term) == (epoch, term));
+        row.map_or(Round(0), |row| row.durable)
+    };
+    let mut rounds: Vec<_> = chain.roster().relays().map(durable).collect();
+    rounds.sort_unstable();
+    let most = rounds.get(rounds.len().saturating_sub(1) / 2).copied().unwrap_or_default();
+    let is_ours = |round: &Round| *round >= first_round;
+    Some(most.min(chain.round())).filter(is_ours).unwrap_or_default()
+}

@@ -1,0 +1,46 @@
+//! Noticing a parent that answers and brings seals, but under which our offers miss their rounds.
+
+use crate::wire::ids::micros;
+use crate::{MS, Micros, StationId};
+
+/// A station leaves its parent when this many offers in a row have missed their rounds, and the
+/// stations nearer the centre have had time to deal with it first.
+const MISSES: u32 = 4;
+const MISSING_PER_HOP: Micros = 300 * MS;
+
+#[derive(Default)]
+pub(super) struct Misses {
+    /// The offers in a row that have missed their rounds, when the first did, and our depth since.
+    run: Option<(u32, Micros, usize)>,
+    /// The parent that we left for those misses, until an offer through another shows who was to blame.
+    suspect: Option<StationId>,
+}
+
+impl Misses {
+    /// An offer has missed its round, `hops` from the centre. Gives the parent, if it is time to leave it.
+    pub fn note(
+        &mut self,
+        now: Micros,
+        parent: Option<StationId>,
+        hops: usize,
+        commit_latency_s: f32,
+    ) -> Option<StationId> {
+        // An ancestor that moves shortens our path, and its cure takes a commit latency to reach us.
+        let (count, since, deepest) = self.run.unwrap_or((0, now, 0));
+        let hops = hops.max(deepest);
+        self.run = Some((count + 1, since, hops));
+        let patience = MISSING_PER_HOP * hops as Micros + micros(2.0 * commit_latency_s);
+        let suspect = parent.filter(|_| count >= MISSES && now - since > patience);
+        self.suspect = suspect.or(self.suspect);
+        suspect
+    }
+
+    /// An offer through `parent` has been sealed. If another was the suspect, that one was to blame.
+    pub fn culprit(&mut self, parent: Option<StationId>) -> Option<StationId> {
+        self.suspect.take().filter(|suspect| Some(*suspect) != parent)
+    }
+
+    pub fn forget(&mut self) {
+        self.run = None;
+    }
+}

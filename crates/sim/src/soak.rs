@@ -58,7 +58,11 @@ impl Scenario {
 
 /// The size of each log and queue at each station, in each spell of a run.
 #[derive(Default)]
-pub struct Sizes(BTreeMap<Gauge, BTreeMap<StationId, [Readings; SPELLS]>>);
+pub struct Sizes {
+    readings: BTreeMap<Gauge, BTreeMap<StationId, [Readings; SPELLS]>>,
+    /// The latest size of each file of a station's log of seals.
+    seal_files: BTreeMap<StationId, [usize; 2]>,
+}
 
 #[derive(Clone, Copy, Default)]
 struct Readings {
@@ -70,6 +74,8 @@ struct Readings {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Gauge {
     Bytes(File),
+    /// The two files together. They take turns, so the mean of either alone depends on whose turn it was.
+    BytesInTheLogOfSeals,
     UnsyncedWrites(File),
     MessagesOnAConnection,
     UpdatesWithoutAVerdict,
@@ -79,7 +85,7 @@ enum Gauge {
 
 impl Sizes {
     fn note(&mut self, (station, spell): (StationId, usize), gauge: Gauge, size: usize) {
-        let spells = self.0.entry(gauge).or_default().entry(station).or_default();
+        let spells = self.readings.entry(gauge).or_default().entry(station).or_default();
         if let Some(Readings { count, total, greatest }) = spells.get_mut(spell) {
             (*count, *total, *greatest) = (*count + 1, *total + size, size.max(*greatest));
         }
@@ -94,7 +100,14 @@ impl Sizes {
                 if let File::Fragment(id) = &mut file {
                     id.0 = 0;
                 }
-                self.note(place, Gauge::Bytes(file), bytes);
+                if let File::Seals(which) = file {
+                    let both = self.seal_files.entry(place.0).or_default();
+                    both[usize::from(which)] = bytes;
+                    let total = both.iter().sum();
+                    self.note(place, Gauge::BytesInTheLogOfSeals, total);
+                } else {
+                    self.note(place, Gauge::Bytes(file), bytes);
+                }
                 self.note(place, Gauge::UnsyncedWrites(file), backlog);
             }
             _ => {}
@@ -115,13 +128,14 @@ impl Sizes {
     /// For each spell, the mean size at the station where that is greatest.
     fn means(&self, gauge: Gauge) -> [usize; SPELLS] {
         let mean = |readings: Readings| readings.total / readings.count.max(1);
-        let worst = |spell: usize| self.0[&gauge].values().map(|spells| mean(spells[spell])).max();
+        let worst =
+            |spell: usize| self.readings[&gauge].values().map(|spells| mean(spells[spell])).max();
         std::array::from_fn(|spell| worst(spell).unwrap_or(0))
     }
 
     /// Objects to anything that is over a tenth larger in the run's last third than in its first.
     pub fn check(&self) -> Result<(), Violation> {
-        for &gauge in self.0.keys() {
+        for &gauge in self.readings.keys() {
             let means = self.means(gauge);
             let [early, _, late] = thirds(means);
             if late > early + early / 10 + 2 {
@@ -145,7 +159,7 @@ fn thirds(means: [usize; SPELLS]) -> [usize; 3] {
 impl fmt::Display for Sizes {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         writeln!(f, "{:42}{:>10}{:>10}{:>10}{:>10}", "", "early", "middle", "late", "peak")?;
-        self.0.iter().try_for_each(|(gauge, stations)| {
+        self.readings.iter().try_for_each(|(gauge, stations)| {
             let ([early, middle, late], name) = (thirds(self.means(*gauge)), format!("{gauge:?}"));
             let peak = stations.values().flatten().map(|one| one.greatest).max().unwrap_or(0);
             writeln!(f, "{name:42}{early:10}{middle:10}{late:10}{peak:10}")

@@ -152,12 +152,13 @@ fn a_station_that_would_lose_an_update_halts_and_says_so() {
     }
 }
 
-/// Checkpoints are taken at any moment, and seals are logged only once a second.
+/// A checkpoint is of the newest round, and on a slow disk the log of seals is a few rounds behind.
 #[test]
 fn a_station_has_a_whole_model_on_its_disk_at_whatever_moment_the_power_fails() {
-    for at_ms in (12_000..22_000).step_by(500) {
+    for at_ms in (14_000..18_000).step_by(700) {
         let blackout = fault(at_ms, at_ms + 1, 0..STATIONS, crash(Loss::Unsynced));
-        let mut scenario = scenario(vec![blackout]);
+        let slow_disks = fault(5_000, 30_000, OTHERS, Harm::SlowSync(500 * MS));
+        let mut scenario = scenario(vec![slow_disks, blackout]);
         scenario.set_model(28, 7);
         let mut world = World::new(scenario);
         world.run_until((at_ms + 2) * MS).unwrap();

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use relaywood_proto::{Amendment, Digest, Round, Seal, StationId};
+use relaywood_proto::{Amendment, Digest, Node, Round, Seal, StationId};
 
 use crate::check::{Checked, Violation};
 use crate::record::{Record, Sealed};
@@ -54,13 +54,20 @@ impl Record {
         current.or_else(|| self.branches.abandoned.get(&seal.digest()))
     }
 
+    /// Whether `seal` is in the history that the run has now. An epoch's first seal is an old one, signed
+    /// again.
+    pub(crate) fn includes(&self, seal: &Seal) -> bool {
+        let same = |ours: &Sealed| (ours.seal.previous, ours.seal.sum) == (seal.previous, seal.sum);
+        self.sealed(seal.round).is_some_and(same)
+    }
+
+    /// Whether the run has gone on without the node's newest seal.
+    pub(crate) fn is_astray(&self, node: &Node) -> bool {
+        node.chain().head().is_some_and(|head| !self.includes(head))
+    }
+
     pub(crate) fn note_loss(&mut self) {
-        let is_ours = |seal: &Seal| {
-            let same =
-                |ours: &Sealed| (ours.seal.previous, ours.seal.sum) == (seal.previous, seal.sum);
-            self.sealed(seal.round).is_some_and(same)
-        };
-        let stored = self.branches.stored.iter().filter(|(_, seal)| is_ours(seal));
+        let stored = self.branches.stored.iter().filter(|(_, seal)| self.includes(seal));
         let held = stored.map(|(id, seal)| (*id, seal.round)).collect();
         self.branches.losses.push(Loss {
             round: self.round(),

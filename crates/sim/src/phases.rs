@@ -1,7 +1,7 @@
 //! A whole run: the storm, and then a calm in which each step forward has a deadline.
 
 use rand::seq::IndexedRandom;
-use relaywood_proto::{Amendment, MS, Micros, Node, SECOND, StationId};
+use relaywood_proto::{MS, Micros, Node, SECOND, StationId};
 
 use crate::branches::BEYOND_PROMISES;
 use crate::check::{Checked, Violation, progress};
@@ -38,16 +38,20 @@ impl World {
             node.chain().roster().relays().any(|id| !node.chain().metadata().council.contains(&id))
         };
         let is_alone = is_down && self.nodes().any(|(_, node)| !has_witness(node));
-        let mut abandoned = self.record.abandoned().flat_map(|sealed| &sealed.seal.amendments);
-        self.record.branches.may_abandon && is_alone
-            || abandoned.any(|amendment| matches!(amendment, Amendment::AdminCommand(_)))
+        let most_commands = |astray: bool| {
+            let nodes = self.nodes().filter(|(_, node)| self.record.is_astray(node) == astray);
+            let admin = nodes.map(|(_, node)| &node.chain().metadata().admin);
+            admin.map(|admin| (admin.epoch(), admin.commands())).max()
+        };
+        self.record.branches.may_abandon && is_alone || most_commands(true) > most_commands(false)
     }
 
     fn run_phases(&mut self) -> Result<Tally, Violation> {
         self.run_until(self.scenario.calm_at)?;
         self.ambushes.clear();
         if self.scenario.operator.as_ref().is_some_and(|operator| operator.ends_in_storm) {
-            return self.await_close().map(|()| self.record.tally());
+            self.await_close()?;
+            return self.conclude();
         }
         self.record.phase = Phase::Recovery;
         self.recover()?;
@@ -77,6 +81,10 @@ impl World {
         self.await_calm(|world| progress::has_drained(world, Micros::MAX))?;
         let last = self.record.round();
         self.await_calm(|world| progress::has_spread(world, last))?;
+        self.conclude()
+    }
+
+    fn conclude(&mut self) -> Result<Tally, Violation> {
         self.checkers.iter_mut().try_for_each(|checker| checker.finish(&self.record))?;
         Ok(self.record.tally())
     }

@@ -84,11 +84,6 @@ impl World {
         self.watcher = Some(Box::new(watcher));
     }
 
-    /// Lets the run go on whatever happens, for a test of what lies beyond the promises.
-    pub fn stop_checking(&mut self) {
-        self.checkers.clear();
-    }
-
     /// From now on, every disk takes up to this long to sync.
     pub fn set_sync(&mut self, longest: Micros) {
         self.scenario.sync = longest;

@@ -130,7 +130,7 @@ fn a_committed_seal_that_does_not_replay_halts_the_members() {
     let mut world = World::new(scenario(5, vec![fault]));
     world.run_until(FLIP_AT - MS).unwrap();
     let leader = world.resolve(&Target::Leader)[0];
-    world.stop_checking();
+    world.stop_judging();
     world.run_until(FLIP_AT + 10 * SECOND).unwrap();
 
     let round = world.nodes().filter(|(id, _)| *id != leader).map(|(_, n)| n.chain().round()).max();

@@ -78,6 +78,19 @@ fn empty_updates_do_not_pass_for_a_backlog() {
     assert!(is_under_a_tenth(changes(&uneven(24, None), Attack::Pad, &[0])));
 }
 
+/// The cases that the two tests above leave out.
+#[test]
+#[ignore = "fails: see docs/known-issues.md"]
+fn nothing_else_that_one_station_does_moves_a_setting_by_a_tenth() {
+    let swelling = Scenario { steady_norms: false, ..reports_only(3, None) };
+    let changes = [
+        changes(&swelling, Attack::Misreport, &[0, 80]),
+        changes(&uneven(24, None), Attack::Misreport, &[0, 80]),
+        changes(&uneven(4, None), Attack::Pad, &[0, 1]),
+    ];
+    assert!(changes.into_iter().all(is_under_a_tenth));
+}
+
 #[test]
 #[ignore = "takes about ten minutes; it gives the tables in journal/counting-by-identity.md"]
 fn measure_every_mix_of_lies_at_every_size() {

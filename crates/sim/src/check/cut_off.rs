@@ -1,11 +1,13 @@
 //! A station that is cut off goes on accepting updates, and they are delayed, not dropped.
 
-use relaywood_proto::{Event, Micros, SECOND, StationId, UpdateId};
+use relaywood_proto::{Amendment, Event, Micros, SECOND, StationId, UpdateId};
 
-use super::{Checked, Checker, Violation, progress, require};
+use super::{Checked, Checker, Violation, require};
 use crate::{Happening, Harm, Record, Scenario};
 
 const PROMISE: &str = "cut off";
+/// To stop accepting is a stall, but not one that a council which waits for its operator excuses.
+pub(super) const ACCEPTING: &str = "accepting";
 
 #[derive(Clone, Default)]
 struct Exile {
@@ -24,8 +26,10 @@ pub struct CutOff {
     exiles: Vec<Exile>,
     /// The updates that were accepted behind a partition.
     delayed: Vec<UpdateId>,
-    /// Whether training ends during the faults, after which nobody accepts anything.
-    training_stops: bool,
+    /// When training ends, if that is during the faults.
+    end_s: Option<f32>,
+    /// Whether any seal has said that it has ended, or may have. Nobody need accept anything then.
+    has_ended: bool,
 }
 
 impl CutOff {
@@ -36,7 +40,12 @@ impl CutOff {
         CutOff {
             exiles: scenario.machines.iter().map(|m| exile(m.step)).collect(),
             delayed: Vec::new(),
-            training_stops: scenario.operator.as_ref().is_some_and(|one| one.ends_in_storm),
+            end_s: scenario
+                .operator
+                .as_ref()
+                .filter(|one| one.ends_in_storm)
+                .map(|_| settings.planned_s),
+            has_ended: false,
         }
     }
 }
@@ -50,7 +59,7 @@ impl Exile {
         let judged = working && self.excused_until < from && from + self.patience < now.min(until);
         if judged && self.accepted_at <= Some(from) {
             let detail = format!("station {station} stopped accepting while it was cut off");
-            return Err(Violation::new(progress::PROMISE, detail));
+            return Err(Violation::new(ACCEPTING, detail));
         }
         Ok(())
     }
@@ -58,11 +67,18 @@ impl Exile {
 
 impl Checker for CutOff {
     fn see(&mut self, record: &Record, station: StationId, what: &Happening) -> Checked {
-        if record.is_liar(station) || self.training_stops {
+        if let Some((sealed, end_s)) = record.fresh_seal().zip(self.end_s) {
+            let is_command = |amendment| matches!(amendment, &Amendment::AdminCommand(_));
+            self.has_ended |=
+                sealed.seal.elapsed_s() >= end_s || sealed.seal.amendments.iter().any(is_command);
+        }
+        if record.is_liar(station) {
             return Ok(());
         }
         let (now, exile) = (record.now, &mut self.exiles[station.index()]);
-        exile.check(station, now)?;
+        if !self.has_ended {
+            exile.check(station, now)?;
+        }
         match what {
             Happening::Started => (exile.accepted_at, exile.sealed_at) = (None, None),
             Happening::Struck(Harm::Partition { .. }, until) => exile.span = (now, *until),
@@ -80,7 +96,7 @@ impl Checker for CutOff {
     }
 
     fn finish(&mut self, record: &Record) -> Checked {
-        for id in &self.delayed {
+        for id in self.delayed.iter().filter(|id| record.is_owed_to(id.origin)) {
             let accepted = &record.updates[id];
             require!(accepted.fate.is_some() || accepted.destroyed, "{id} was dropped");
         }

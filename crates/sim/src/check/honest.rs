@@ -1,6 +1,9 @@
 //! No fault makes one honest station take another for a liar, or halt for good.
 
-use relaywood_proto::{Event, Halt, Rejection, StationId};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use relaywood_proto::{Event, Halt, Node, Rejection, Seal, StationId};
 
 use super::{Checked, Checker, require};
 use crate::{Happening, Phase, Record, Scenario};
@@ -10,12 +13,28 @@ const PROMISE: &str = "honest";
 pub struct Honest {
     /// Stations whose trust the operator changes. Their rights differ between old metadata and new.
     reclassified: Vec<StationId>,
+    /// Each station's newest seal.
+    heads: BTreeMap<StationId, Arc<Seal>>,
 }
 
 impl Honest {
     pub fn new(scenario: &Scenario) -> Honest {
         let changes = scenario.operator.iter().flat_map(|operator| &operator.changes_of_trust);
-        Honest { reclassified: changes.map(|(_, station)| *station).collect() }
+        Honest {
+            reclassified: changes.map(|(_, station)| *station).collect(),
+            heads: BTreeMap::new(),
+        }
+    }
+
+    /// Until one of them gives way, stations of two histories differ on what has been sealed. That never
+    /// makes a sum or a snapshot too large.
+    fn is_about_history(&self, record: &Record, pair: [StationId; 2], reason: &Rejection) -> bool {
+        let is_astray = |id| self.heads.get(id).is_some_and(|head| !record.includes(head));
+        match reason {
+            Rejection::Forbidden(_) => record.branches.switches > 0,
+            Rejection::Mismatch(_) => pair.iter().any(is_astray),
+            _ => false,
+        }
     }
 }
 
@@ -23,8 +42,8 @@ impl Checker for Honest {
     fn see(&mut self, record: &Record, station: StationId, what: &Happening) -> Checked {
         if let Happening::Event(Event::Rejected { peer, reason, .. }) = what {
             let over_rights = matches!(reason, Rejection::Forbidden(_));
-            // Stations on two branches differ on what has been sealed, until one of them gives way.
-            let fair = record.branches.switches > 0 && record.phase < Phase::Steady
+            let fair = record.phase < Phase::Steady
+                && self.is_about_history(record, [station, *peer], reason)
                 || record.is_liar(*peer)
                 || record.is_liar(station)
                 || over_rights && self.reclassified.contains(peer);
@@ -34,6 +53,11 @@ impl Checker for Honest {
             let is_flip = matches!(cause, Halt::Corrupt(_));
             require!(is_flip || record.is_liar(station), "station {station} halted: {cause}");
         }
+        Ok(())
+    }
+
+    fn inspect(&mut self, _: &Record, station: StationId, node: &Node) -> Checked {
+        self.heads.extend(node.chain().head().map(|head| (station, head.clone())));
         Ok(())
     }
 }

@@ -36,7 +36,7 @@ impl Violation {
 
     /// Whether something only took too long. Everything else counts as a wrong answer.
     pub fn is_stall(&self) -> bool {
-        [progress::PROMISE, checkpoints::PROMISE].contains(&self.promise)
+        [progress::PROMISE, cut_off::ACCEPTING, checkpoints::PROMISE].contains(&self.promise)
     }
 }
 

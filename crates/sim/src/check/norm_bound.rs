@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use relaywood_optim::Params;
-use relaywood_proto::{Event, FragmentId, Node, Round, StationId};
+use relaywood_proto::{Digest, Event, FragmentId, Node, Round, StationId};
 
 use super::{Checked, Checker, require};
+use crate::record::Sealed;
 use crate::{Happening, Record, Scenario};
 
 const PROMISE: &str = "norm bound";
@@ -25,10 +26,19 @@ impl NormBound {
 
 impl Checker for NormBound {
     fn see(&mut self, record: &Record, station: StationId, what: &Happening) -> Checked {
-        // A station that gives up abandoned seals goes back, as one that restarts does.
-        let jumps = matches!(what, Happening::Event(Event::Restored { .. }));
-        if matches!(what, Happening::Started) || jumps && record.branches.switches > 0 {
-            self.seen.retain(|(owner, _), _| *owner != station);
+        match what {
+            Happening::Started => self.seen.retain(|(owner, _), _| *owner != station),
+            // The way from an abandoned state leads back first, so the rounds do not count its steps.
+            Happening::Event(Event::Restored { .. }) => {
+                self.seen.retain(|(owner, _), (round, params)| {
+                    let is_sealed =
+                        |sealed: &Sealed| sealed.seal.state == Digest::of_params(params);
+                    *owner != station
+                        || *round == Round(0)
+                        || record.sealed(*round).is_some_and(is_sealed)
+                })
+            }
+            _ => {}
         }
         Ok(())
     }

@@ -192,7 +192,7 @@ impl Checker for SameModel {
             return Ok(());
         }
         // Until the cluster has recovered, a station may still be on an abandoned branch.
-        let is_astray = record.branches.switches > 0 && record.phase < Phase::Steady;
+        let is_astray = record.is_astray(node) && record.phase < Phase::Steady;
         for fragment in record.layout.fragment_ids() {
             let state = match is_astray {
                 true => node.chain().metadata().marks[fragment.index()].state,

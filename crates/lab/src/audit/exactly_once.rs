@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use relaywood_proto::{Round, UpdateId, Verdict};
+use relaywood_proto::{Amendment, Round, StationId, UpdateId, Verdict};
 use serde::Serialize;
 
 use super::records::{Acceptance, Progress, Record};
@@ -76,17 +76,26 @@ fn went_with_disk(evidence: &Evidence, id: UpdateId, update: &Acceptance) -> boo
 /// and that none of them was stable.
 fn check_abandoned(evidence: &Evidence, check: &mut Check) {
     let Evidence { records, seen, .. } = evidence;
-    let lost: usize = seen.episodes.iter().map(|episode| episode.erased_us.len()).sum();
+    let mut members = BTreeSet::from_iter(evidence.founding_council);
+    let all = || records.seals().chain(records.abandoned.iter().map(|seal| &**seal));
+    for amendment in all().flat_map(|seal| &seal.amendments) {
+        if let Amendment::Council(seats) = amendment {
+            members.extend(seats);
+        }
+    }
+    let erased = seen.episodes.iter().flat_map(|episode| &episode.erased_us);
+    let lost = erased.filter(|(station, _)| members.contains(&StationId(*station as u32))).count();
     let borne = usize::from(evidence.roster.relays().take(3).count() == 3);
     for seal in &records.abandoned {
         let round = seal.round;
         // No seal from before the term that replaced it may have called that round stable.
         let replaced_in = records.chain.range(..=round).next_back().map(|(_, new)| new.seal.term);
-        let all = records.seals().chain(records.abandoned.iter().map(|seal| &**seal));
-        if all.filter(|one| Some(one.term) < replaced_in).any(|one| one.stable >= round) {
+        if all().filter(|one| Some(one.term) < replaced_in).any(|one| one.stable >= round) {
             check.fail(format_args!("round {round} was stable, and has been sealed again"));
         } else if lost <= borne {
-            check.fail(format_args!("round {round} was sealed again, with {lost} disks lost"));
+            check.fail(format_args!(
+                "round {round} was sealed again, with {lost} of the council's disks lost"
+            ));
         }
     }
     let count = records.abandoned.len();

@@ -21,6 +21,7 @@ pub const NEVER: u64 = u64::MAX;
 pub struct Acceptance {
     pub fragment: FragmentId,
     pub base: Round,
+    pub weight: f32,
     pub backlog: u32,
     pub quant_step: f32,
     pub checksum: u32,
@@ -208,10 +209,11 @@ impl Record {
     /// then its recovery.
     fn hold(&mut self, update: &Logged, at_us: u64) {
         let &Logged { id, fragment, base, weighting, quant_step, checksum, .. } = update;
-        let backlog = weighting.backlog;
+        let (weight, backlog) = (weighting.weight, weighting.backlog);
         let first = Acceptance {
             fragment,
             base,
+            weight,
             backlog,
             quant_step,
             checksum,

@@ -1,8 +1,9 @@
 //! Promise 3: an old update is down-weighted or refused, by one rule, and each refusal is visible.
 
-use relaywood_proto::{Entry, Round, StationId, Verdict};
+use relaywood_proto::{Entry, Round, StationId, UpdateId, Verdict};
 use serde::Serialize;
 
+use super::records::Acceptance;
 use super::{Check, Evidence};
 
 /// An update that was refused.
@@ -42,10 +43,32 @@ pub fn check(evidence: &Evidence) -> (Vec<Refusal>, Check) {
             };
             if verdict != due {
                 check.fail(format_args!("{id} is {verdict:?} in round {round}, and not {due:?}"));
+            } else if update.backlog > sweeps && is_backlog_overstated(evidence, id, update) {
+                check.fail(format_args!("{id} has less work before it than its backlog says"));
             } else if update.fragment != seal.fragment {
                 check.fail(format_args!("{id} is in round {round}, of another fragment"));
             }
         }
     }
     (refusals, check)
+}
+
+/// A backlog is work that was logged since the origin last heard a seal. So it is no more than the
+/// updates just before this one that were not sealed by its base.
+fn is_backlog_overstated(evidence: &Evidence, id: UpdateId, update: &Acceptance) -> bool {
+    let (records, mut unexplained) = (evidence.records, f64::from(update.backlog));
+    for sequence in (0..id.sequence).rev() {
+        let id = UpdateId { sequence, ..id };
+        let Some(earlier) = records.acceptance(id) else { return false };
+        if earlier.fragment != update.fragment {
+            continue;
+        }
+        let was_sealed = records.verdicts.get(&id).is_some_and(|(round, _)| *round <= update.base);
+        if was_sealed || unexplained < 1.0 {
+            break;
+        }
+        unexplained -= f64::from(earlier.weight);
+    }
+    // A base that was abandoned says nothing of the rounds that replaced it.
+    unexplained >= 1.0 && !records.abandoned.iter().any(|seal| seal.round == update.base)
 }

@@ -270,6 +270,12 @@ fn an_abandoned_seal_delivers_nothing_and_is_no_fork() {
 fn a_seal_may_not_be_abandoned_if_it_was_stable_or_the_disks_were_kept() {
     assert_eq!(run_with_an_abandoned_seal(99, 2).broken(), ["exactly_once"]);
     assert_eq!(run_with_an_abandoned_seal(90, 0).broken(), ["exactly_once"]);
+
+    let mut run = run_with_an_abandoned_seal(90, 2);
+    run.seen.episodes[0].erased_us.fill((STATIONS, 0..1));
+    assert!(
+        run.audit().checks.iter().any(|check| check.name == "exactly_once" && check.violations > 0)
+    );
 }
 
 #[test]
@@ -305,6 +311,17 @@ fn an_old_update_at_full_weight_is_caught_and_a_refusal_is_listed() {
         (audit.refusals[0].id.as_str(), audit.refusals[0].age_sweeps),
         ("1/00000007/49", 21)
     );
+}
+
+#[test]
+fn a_backlog_that_was_never_logged_does_not_excuse_a_refusal() {
+    let mut run = sound_run();
+    let Fact::Accepted(update) = run.fact(1, 50, 0) else { unreachable!() };
+    update.weighting.backlog = 21;
+    let refused = Entry { id: id(1, 50), verdict: Verdict::Refused { age: 21 } };
+    run.reseal(50, |seal| (seal.manifest[1], seal.checksum) = (refused, 10));
+    *run.fact(1, 50, 1) = Fact::Offered { round: Round(50), manifest: vec![refused], checksum: 0 };
+    assert_eq!(run.broken(), ["staleness"]);
 }
 
 #[test]

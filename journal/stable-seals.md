@@ -32,6 +32,10 @@ seconds cost no accuracy, and receipts now wait. Delivery is still timed to the 
   (seeds 95 and 327). It now claims only what it could hand over.
 - **That seals beyond the logs always mean forgetting.** A recruit that got each new leader's first seal before that leader's
   next answer deposed one leader after another (seed 71001541). It now asks afresh first.
+- **That any longer history is a reason for doubt.** Six stations of 24 came back with 28 abandoned rounds, just after the council
+  had gone on. Their metadata made the leader step down, and everyone attached to them, for good. The later term now wins
+  whatever the rounds, and the loser is told.
+- **That any round on most disks is stable.** It is the mistake of Figure 8 in the Raft paper. We found it by reading, and no seed had.
 
 ## What it leads to, and what is left
 

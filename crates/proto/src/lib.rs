@@ -4,21 +4,20 @@
 //! and what it wants done comes out of [`Node::poll_output`]. The real station and the simulator both
 //! drive this same code. `docs/protocol.md` tells the story from start to finish.
 //!
-//! | part | what it holds |
+//! | module | what it holds |
 //! | --- | --- |
-//! | `outbox` | this station's own updates, until each has its verdict |
+//! | `node` | the roles, and which of them hears of what |
+//! | `origin` | this station's own updates, until each has its verdict |
 //! | `relay` | the unsealed sums heard so far, and each edge's tally |
-//! | `sealer`, `participation` | on the leader: the next seal |
-//! | `table` | each station's latest row, from which the leader picks settings and closes the run |
-//! | `council` | Raft, and how a member returns to it safely |
-//! | `chain`, `replica` | the metadata and the model, which follow from the seals alone |
-//! | `command` | the operator's changes to the roster, and the run's end |
-//! | `plan`, `uplink`, `children`, `links` | the tree: as intended, and as it is |
-//! | `schedule`, `latency_gauge`, `link_gauge`, `congestion` | when rounds close, and the delays that decide it |
-//! | `vector`, `coder`, `manifest` | sums and lists of ids, and how they are packed |
-//! | `guard`, `bound` | budgets, sponsors, offences and quarantine; the norm bound |
-//! | `replay`, `halt` | checking each seal and our own memory; the bad state that stops a station |
+//! | `council` | Raft, how a member returns to it safely, and the leader's next seal |
+//! | `state` | the metadata and the model, which follow from the seals alone |
+//! | `guard` | budgets, sponsors, offences and quarantine |
+//! | `wire`, `io` | the messages, and what a node asks of the world |
+//! | `tree`, `pacing` | policy: who the parent is, and when to flush, send and seal |
 //! | `telemetry` | how every station is doing, for operators |
+//! | `config`, `timers` | the tunables, and the fixed lengths of time |
+//!
+//! Only `node` and `telemetry` import anything from the policy modules.
 
 mod council;
 mod guard;
@@ -29,6 +28,7 @@ mod pacing;
 mod relay;
 mod state;
 mod telemetry;
+mod timers;
 mod tree;
 mod wire;
 
@@ -38,7 +38,6 @@ pub use guard::Sponsors;
 pub use io::{Event, File, Flush, Keys, Link, Output, Rejection, Ticket, Write};
 pub use node::{Node, NodeConfig, founding_writes};
 pub use origin::view::View;
-pub use pacing::schedule::Schedule;
 pub use state::admin::{
     AdminCommand, AdminState, Change, CommandError, CommandSignature, SealedMetadata,
 };
@@ -66,6 +65,7 @@ pub use wire::ids::{
 };
 pub use wire::manifest::PackedManifest;
 pub use wire::message::{EdgeId, Heartbeat, Lane, Message, Parcel, Ping, Remainder, Report};
+pub use wire::schedule::Schedule;
 pub use wire::vector::{Packed, Vector};
 
 // Digests and snapshots are taken of numbers as they lie in memory.

@@ -544,9 +544,9 @@ impl Node {
             Sealing::Wait => return,
             Sealing::Postpone(until) => self.consensus.postpone(until),
             Sealing::Now => {
-                let (report, table, plan) = (&self.report(), &self.table, self.tree.plan());
-                let briefing = Briefing { report, summary: &summary, table, plan, place };
-                self.consensus.seal(&mut self.cx, &self.follower, &self.relay, &briefing);
+                let (report, table, tree) = (&self.report(), &self.table, &mut self.tree);
+                let mut briefing = Briefing { report, summary: &summary, table, tree, place };
+                self.consensus.seal(&mut self.cx, &self.follower, &self.relay, &mut briefing);
                 self.announce_schedule(Some(schedule));
             }
         }

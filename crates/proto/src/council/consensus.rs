@@ -295,7 +295,7 @@ impl Consensus {
         cx: &mut Context,
         follower: &Follower,
         relay: &Relay,
-        briefing: &Briefing,
+        briefing: &mut Briefing,
     ) {
         if let (Some(leader), Some(council)) = (&mut self.leader, &mut self.seat) {
             leader.seal(cx, council, follower, relay, briefing);

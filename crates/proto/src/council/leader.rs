@@ -8,19 +8,32 @@ use crate::io::context::{Context, Place};
 use crate::relay::Relay;
 use crate::state::certificates;
 use crate::state::follower::Follower;
-use crate::tree::rebalancer::Rebalancer;
-use crate::{AdminCommand, Amendment, Chain, Micros, Plan, Report, Round, SECOND};
+use crate::{AdminCommand, Amendment, Chain, Micros, Report, Round, SECOND, StationId};
 
 /// After `finish`, how long a station that is present gets to drain. An update can wait many rounds for
 /// room under the cap, and a liar could claim one for ever.
 const DRAIN_WAIT: Micros = 40 * SECOND;
+
+/// What the leader asks of whoever shapes the tree. Any answers are safe.
+pub(crate) trait TreePolicy {
+    /// The rate that the busiest link has for one vector a round.
+    fn bottleneck_mbit(&self) -> f32;
+    /// The demotions and changes of sponsor for the seal after `tip`.
+    fn amendments(
+        &mut self,
+        now: Micros,
+        tip: &Chain,
+        report: &Report,
+        is_alive: &dyn Fn(StationId) -> bool,
+    ) -> Vec<Amendment>;
+}
 
 /// What the leader knows of the whole run when it seals.
 pub(crate) struct Briefing<'a> {
     pub report: &'a Report,
     pub table: &'a Table,
     pub summary: &'a Summary,
-    pub plan: &'a Plan,
+    pub tree: &'a mut dyn TreePolicy,
     pub place: Place,
 }
 
@@ -32,7 +45,6 @@ pub(super) struct Leader {
     in_doubt_until: Round,
     /// The operator's command, until the next seal.
     command: Option<AdminCommand>,
-    rebalancer: Rebalancer,
     quarantines: Quarantines,
 }
 
@@ -43,7 +55,6 @@ impl Leader {
             sealer: None,
             in_doubt_until: Round(0),
             command: None,
-            rebalancer: Rebalancer::default(),
             quarantines: Quarantines::default(),
         }
     }
@@ -101,9 +112,10 @@ impl Leader {
         council: &mut Council,
         follower: &Follower,
         relay: &Relay,
-        briefing: &Briefing,
+        briefing: &mut Briefing,
     ) {
-        let (chain, Briefing { report, summary, table, plan, .. }) = (follower.chain(), briefing);
+        let (chain, &mut Briefing { report, summary, table, .. }) =
+            (follower.chain(), &mut *briefing);
         let mut amendments = self.amendments(cx, council, chain, relay, briefing);
         // This comes after the others, which were worked out for the roster as it was.
         amendments.extend(self.commanded_amendment(cx, chain, table));
@@ -115,7 +127,7 @@ impl Leader {
             replica: follower.replica(),
             report,
             summary,
-            bottleneck_mbit: plan.bottleneck_mbit(),
+            bottleneck_mbit: briefing.tree.bottleneck_mbit(),
             term: self.term,
             stable: stable_round(chain, table, self.term, sealer.first_round),
         };
@@ -134,9 +146,9 @@ impl Leader {
         council: &mut Council,
         chain: &Chain,
         relay: &Relay,
-        briefing: &Briefing,
+        briefing: &mut Briefing,
     ) -> Vec<Amendment> {
-        let Briefing { report, summary, plan, place, .. } = briefing;
+        let Briefing { report, summary, tree, place, .. } = briefing;
         let Some(sealer) = &self.sealer else { return Vec::new() };
         let (tip, recent_rounds) = (sealer.tip(), (10 * SECOND / place.period()).max(2) as u64);
         let is_alive = |id| {
@@ -145,7 +157,7 @@ impl Leader {
                 || account
                     .is_some_and(|account| tip.round().since(account.last_round) < recent_rounds)
         };
-        let mut amendments = self.rebalancer.review(cx.now, (tip, plan), report, is_alive);
+        let mut amendments = tree.amendments(cx.now, tip, report, &is_alive);
         let stopped = !sealer.is_coasting(cx.now, cx.settings(), &summary.survey);
         amendments.extend(self.quarantines.review(cx.now, tip, &report.accused, stopped));
         // Seats change one at a time, each in the metadata before the next is thought of.

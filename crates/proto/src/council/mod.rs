@@ -39,7 +39,7 @@ use bytes::Bytes;
 
 pub(crate) use self::consensus::{Consensus, Members};
 use self::election::Timer;
-pub(crate) use self::leader::Briefing;
+pub(crate) use self::leader::{Briefing, TreePolicy};
 use self::leading::Office;
 use self::log::Log;
 pub(crate) use self::log::founding_log;

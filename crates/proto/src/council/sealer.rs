@@ -11,13 +11,13 @@ use relaywood_optim::{Conditions, Survey, tune};
 
 use crate::council::participation::Participation;
 use crate::council::table::Summary;
-use crate::pacing::schedule::MAX_PERIOD;
 use crate::relay::sums::{Open, Sum};
 use crate::state::bound::bounded;
 use crate::state::layout::NOMINAL_BITS;
 use crate::state::replay::{Proposal, audit};
 use crate::state::replica::{Fragment, Replica};
 use crate::wire::ids::{micros, seconds};
+use crate::wire::schedule::MAX_PERIOD;
 use crate::{
     Amendment, Chain, Corruption, Digest, Entry, FragmentId, Keys, MS, Micros, PackedManifest,
     Report, Round, RoundParams, SECOND, Schedule, Seal, Settings, Signature, StationId, Vector,

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use super::Council;
 use super::raft::{Batch, Outgoing};
 use crate::io::effects::Effects;
-use crate::pacing::schedule::Recent;
+use crate::timers::recent::Recent;
 use crate::{File, Micros, SECOND, Ticket};
 
 /// A member with this many writes that have not finished takes no more entries.

@@ -1,7 +1,7 @@
 //! How long an update takes to reach the disk, and to come back sealed.
 
-use crate::pacing::latency_gauge::LatencyGauge;
-use crate::pacing::schedule::Recent;
+use crate::origin::latency_gauge::LatencyGauge;
+use crate::timers::recent::Recent;
 use crate::wire::ids::seconds;
 use crate::{Chain, Layout, MS, Micros, SECOND, Schedule, Ticket};
 

@@ -4,6 +4,7 @@
 
 mod fence;
 mod latency;
+mod latency_gauge;
 pub(crate) mod outbox;
 pub(crate) mod view;
 pub(crate) mod weighing;

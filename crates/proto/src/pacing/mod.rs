@@ -3,9 +3,7 @@
 //! This is policy. Any moment at all is safe, and a poor one only costs time. It has two forms:
 //! [`Timed`] rounds, which wait for nobody, and [`Barrier`], which is synchronous training.
 
-pub(crate) mod latency_gauge;
 mod lockstep;
-pub(crate) mod schedule;
 mod timed;
 
 use self::lockstep::Barrier;

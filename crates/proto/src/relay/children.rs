@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use crate::io::effects::Effects;
-use crate::pacing::schedule::Recent;
 use crate::relay::sums::Open;
 use crate::state::layout::NOMINAL_BITS;
 use crate::state::replica::{Replica, Sealed};
 use crate::telemetry::Subscription;
+use crate::timers::recent::Recent;
 use crate::tree::links::PING_INTERVAL;
 use crate::{
     Chain, EdgeId, FragmentId, Layout, Link, MS, Message, Micros, Packed, Remainder, Report, Round,

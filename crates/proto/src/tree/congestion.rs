@@ -4,7 +4,7 @@
 //! leader for longer rounds. If it cannot take the sums to the children, the station lets them go.
 
 use crate::state::replay::Route;
-use crate::tree::backoff::Backoff;
+use crate::timers::backoff::Backoff;
 use crate::tree::link_gauge::LinkGauge;
 use crate::{Layout, MS, Micros, SECOND};
 

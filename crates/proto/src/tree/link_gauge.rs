@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 
 use crate::Micros;
-use crate::pacing::schedule::Recent;
+use crate::timers::recent::Recent;
 
 const SEALS: usize = 4;
 

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use crate::io::effects::Effects;
-use crate::pacing::schedule::Recent;
-use crate::tree::backoff::Backoff;
+use crate::timers::backoff::Backoff;
+use crate::timers::recent::Recent;
 use crate::{
     EdgeId, Heartbeat, Link, MS, Message, Micros, Output, Ping, Report, Round, SECOND, StationId,
 };

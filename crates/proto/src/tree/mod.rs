@@ -2,21 +2,21 @@
 //!
 //! This is policy. Any parent at all is safe, and a poor one only costs time.
 
-pub(crate) mod backoff;
 pub(crate) mod congestion;
 mod founding;
 pub(crate) mod link_gauge;
 pub(crate) mod links;
 mod misses;
 pub(crate) mod plan;
-pub(crate) mod rebalancer;
+mod rebalancer;
 pub(crate) mod uplink;
 
 use self::congestion::Congestion;
 use self::links::{Links, PING_INTERVAL};
 use self::misses::Misses;
+use self::rebalancer::Rebalancer;
 use self::uplink::{Move, Situation, Uplink};
-use crate::council::{Council, Members};
+use crate::council::{Council, Members, TreePolicy};
 use crate::guard::Guard;
 use crate::io::context::{Context, Place};
 use crate::origin::Origin;
@@ -26,8 +26,8 @@ use crate::state::follower::Follower;
 use crate::state::replay::Route;
 use crate::wire::message::MAX_DEPTH;
 use crate::{
-    Chain, EdgeId, Heartbeat, Link, Message, Micros, MoveReason, Plan, Report, SECOND, Schedule,
-    StationId,
+    Amendment, Chain, EdgeId, Heartbeat, Link, Message, Micros, MoveReason, Plan, Report, SECOND,
+    Schedule, StationId,
 };
 
 pub(crate) struct Tree {
@@ -36,6 +36,7 @@ pub(crate) struct Tree {
     uplink: Uplink,
     congestion: Congestion,
     misses: Misses,
+    rebalancer: Rebalancer,
     /// Whether this station leads the council, and so needs no parent.
     is_root: bool,
 }
@@ -53,6 +54,22 @@ fn plan(cx: &Context, chain: &Chain) -> Plan {
     Plan::new(cx.settings(), &metadata.roster, &metadata.council, &metadata.demoted)
 }
 
+impl TreePolicy for Tree {
+    fn bottleneck_mbit(&self) -> f32 {
+        self.plan.bottleneck_mbit()
+    }
+
+    fn amendments(
+        &mut self,
+        now: Micros,
+        tip: &Chain,
+        report: &Report,
+        is_alive: &dyn Fn(StationId) -> bool,
+    ) -> Vec<Amendment> {
+        self.rebalancer.review(now, (tip, &self.plan), report, is_alive)
+    }
+}
+
 /// Keeping a parent.
 impl Tree {
     pub fn new(cx: &Context, chain: &Chain) -> Tree {
@@ -62,6 +79,7 @@ impl Tree {
             uplink: Uplink::new(cx.me, plan.choices(chain.roster(), cx.me)),
             congestion: Congestion::new(chain.layout()),
             misses: Misses::default(),
+            rebalancer: Rebalancer::default(),
             is_root: false,
             plan,
         }
@@ -182,7 +200,7 @@ impl Tree {
     }
 
     pub fn on_lead(&mut self, cx: &mut Context, leads: bool) {
-        self.is_root = leads;
+        (self.is_root, self.rebalancer) = (leads, Rebalancer::default());
         if !leads {
             // Entries that still wait are of no use, and may be why we no longer lead.
             self.links.hang_up_backlogged(cx.now, &mut cx.effects);

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::tree::backoff::Backoff;
+use crate::timers::backoff::Backoff;
 use crate::{Amendment, Chain, Micros, Plan, Report, SECOND, StationId};
 
 /// Local repair deals with shorter absences, and the plan stays as it is.

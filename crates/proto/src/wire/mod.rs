@@ -5,4 +5,5 @@ pub(crate) mod decoding;
 pub(crate) mod ids;
 pub(crate) mod manifest;
 pub(crate) mod message;
+pub(crate) mod schedule;
 pub(crate) mod vector;

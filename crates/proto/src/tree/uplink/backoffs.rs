@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::tree::backoff::Backoff;
+use crate::timers::backoff::Backoff;
 use crate::{Micros, MoveReason, SECOND, StationId};
 
 const AFTER_LEAVING: Backoff = Backoff::new(5 * SECOND, 80 * SECOND);

@@ -25,7 +25,7 @@ use self::candidates::Candidate;
 pub use self::reason::MoveReason;
 use self::trouble::{Trouble, edge_ended};
 use crate::io::effects::Effects;
-use crate::tree::backoff::Backoff;
+use crate::timers::backoff::Backoff;
 use crate::tree::links::{Answer, Links, PING_INTERVAL, SLOW_PING_INTERVAL};
 use crate::{Chain, Choice, EdgeId, MS, Micros, SECOND, StationId};
 

@@ -3,7 +3,7 @@
 //! The leader sets the length of rounds, the horizon and the learning rate by the latencies that stations
 //! report. A station that is catching up gets old seals, and must not pass their age off as its latency.
 
-use crate::pacing::schedule::Recent;
+use crate::timers::recent::Recent;
 use crate::{MS, Micros, SECOND};
 
 /// A latency that is more than twice the usual, and this much, is a jump.

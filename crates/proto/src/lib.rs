@@ -19,6 +19,7 @@
 //!
 //! Only `node` and `telemetry` import anything from the policy modules.
 
+mod config;
 mod council;
 mod guard;
 mod io;
@@ -35,6 +36,7 @@ mod wire;
 pub use council::CouncilMessage;
 pub use council::table::Row;
 pub use guard::Sponsors;
+pub use io::reason::MoveReason;
 pub use io::{Event, File, Flush, Keys, Link, Output, Rejection, Ticket, Write};
 pub use node::{Node, NodeConfig, founding_writes};
 pub use origin::view::View;
@@ -57,7 +59,6 @@ pub use telemetry::{
     Status, Stopwatch, TelemetryMessage, Timing,
 };
 pub use tree::plan::{Choice, Plan};
-pub use tree::uplink::MoveReason;
 pub use wire::decoding::Decoder;
 pub use wire::ids::{
     Digest, FragmentId, Incarnation, MS, Micros, PublicKey, Round, SECOND, Signature, StationId,

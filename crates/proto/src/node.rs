@@ -22,8 +22,8 @@ use crate::state::follower::{Change, Follower};
 use crate::state::replay::Route;
 use crate::state::storage::Saved;
 use crate::telemetry::{Monitor, Telemetry};
+use crate::timers::PING_INTERVAL;
 use crate::tree::Tree;
-use crate::tree::links::PING_INTERVAL;
 use crate::{
     AdminCommand, Chain, CouncilMessage, Event, File, Flip, Flush, FragmentId, Genesis, Halt,
     Heartbeat, Incarnation, Keys, Link, Message, Micros, MoveReason, Output, Ping, Rejection,

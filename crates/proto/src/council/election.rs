@@ -1,17 +1,11 @@
 //! When a member stands for the lead. Raft counts ticks, and this decides how long a tick is.
 
 use super::{Circumstances, Council};
+use crate::config::ELECTION_DOUBLINGS;
 use crate::io::effects::Effects;
 use crate::state::seal::TERM_LEAP;
+use crate::timers::{ELECTION_TICKS, MIN_ELECTION_TIMEOUT, STAGGER_TICKS};
 use crate::{MS, Micros, SECOND, StationId};
-
-/// A tick is this fraction of the election timeout, which follows the measured delays.
-pub(super) const ELECTION_TICKS: usize = 10;
-pub(super) const HEARTBEAT_TICKS: usize = 2;
-/// Members stand for election one after another, this many ticks apart, so votes are seldom split.
-pub(super) const STAGGER_TICKS: usize = 3;
-const MIN_TIMEOUT: Micros = 220 * MS;
-const MOST_DOUBLINGS: u32 = 4;
 
 pub(super) struct Timer {
     ticked_at: Micros,
@@ -29,7 +23,7 @@ impl Timer {
     /// Whether to give up on an election that has lasted for `waited`. Asking again spoils it, and the
     /// only possible winner may have a far slower disk than ours, so each wait is twice the last.
     pub fn gives_up(&mut self, waited: Micros, timeout: Micros) -> bool {
-        let gives_up = waited > (8 * timeout) << self.given_up.min(MOST_DOUBLINGS);
+        let gives_up = waited > (8 * timeout) << self.given_up.min(ELECTION_DOUBLINGS);
         self.given_up += u32::from(gives_up);
         gives_up
     }
@@ -49,7 +43,7 @@ impl Council {
         // If elections keep failing, something is slower than was measured.
         let struggle = self.timer.leaderless_since.map_or(0, |since| (now - since) / 4);
         let struggle = struggle.min(SECOND.max(3 * self.writes.latest_sync));
-        measured.max(MIN_TIMEOUT).max(struggle)
+        measured.max(MIN_ELECTION_TIMEOUT).max(struggle)
     }
 
     /// A leader whose connection has closed need not be waited for. If it is in fact alive, the others

@@ -5,17 +5,14 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use super::election::{ELECTION_TICKS, STAGGER_TICKS};
 use super::log::Log;
 use super::raft::Kind;
 use super::wire::{Body, RaftMessage};
 use super::{Council, send};
+use crate::config::PROBATION_SEALS;
 use crate::io::effects::Effects;
+use crate::timers::{ELECTION_TICKS, STAGGER_TICKS};
 use crate::{Micros, StationId};
-
-/// The seals that must be on time before a leader whose predecessor resigned may do so too. Until then
-/// the trouble is likely to be everyone's, and another election would only add to it.
-const PROBATION: usize = 20;
 
 /// A leader's seals on their way to the other members.
 #[derive(Default)]
@@ -33,7 +30,7 @@ pub(super) struct Pace {
 
 impl Pace {
     pub fn new(follows_resignation: bool) -> Pace {
-        Pace { probation: if follows_resignation { PROBATION } else { 0 }, ..Pace::default() }
+        Pace { probation: if follows_resignation { PROBATION_SEALS } else { 0 }, ..Pace::default() }
     }
 
     /// A seal may take its round's length. Overdue rounds come in a burst, and queue for their turns.
@@ -63,7 +60,7 @@ impl Pace {
         self.probation = self.probation.saturating_sub(arrived);
         let is_late = self.awaited.front().is_some_and(|(_, due)| *due < long_ago);
         if is_late && self.probation > 0 {
-            self.probation = PROBATION;
+            self.probation = PROBATION_SEALS;
         }
         // Members that have fallen silent say nothing about our link. Raft deals with that.
         self.is_lost = is_late && self.probation == 0 && most(&|(_, at)| *at > long_ago);

@@ -1,18 +1,16 @@
 //! One term as the leader: whether to seal, and what goes in each seal besides the sum.
 
 use super::Council;
-use crate::council::sealer::{Desk, MAX_WINDOW, Sealer};
+use crate::config::MAX_WINDOW;
+use crate::council::sealer::{Desk, Sealer};
 use crate::council::table::{Summary, Table};
 use crate::guard::Quarantines;
 use crate::io::context::{Context, Place};
 use crate::relay::Relay;
 use crate::state::certificates;
 use crate::state::follower::Follower;
+use crate::timers::DRAIN_WAIT;
 use crate::{AdminCommand, Amendment, Chain, Micros, Report, Round, SECOND, StationId};
-
-/// After `finish`, how long a station that is present gets to drain. An update can wait many rounds for
-/// room under the cap, and a liar could claim one for ever.
-const DRAIN_WAIT: Micros = 40 * SECOND;
 
 /// What the leader asks of whoever shapes the tree. Any answers are safe.
 pub(crate) trait TreePolicy {

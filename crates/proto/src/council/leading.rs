@@ -8,14 +8,9 @@ use super::handover::Pace;
 use super::seats::{Move, Watch};
 use super::wire::{Body, Position, Purpose};
 use super::{Circumstances, Council, send};
+use crate::config::{FED_AHEAD, SLOW_BACKLOG, SPARED_REVIEWS};
 use crate::io::effects::Effects;
 use crate::{Amendment, Chain, Link, Micros, SECOND, Seal, Settings, StationId};
-
-/// Each round puts an entry and a notice of commit on a member's link, so this is three rounds' worth.
-const SLOW_BACKLOG: u32 = 6;
-const SPARED_REVIEWS: u32 = 10;
-/// A member whose disk is further behind than this will soon be sent no more entries.
-const FED_AHEAD: u64 = 32;
 
 /// One term as leader.
 pub(super) struct Office {

@@ -7,19 +7,17 @@ use serde::{Deserialize, Serialize};
 
 use super::raft::raft_id;
 use super::wire::{Base, Entry, Position, Purpose};
+use crate::config::SCRUB_BYTES;
 use crate::io::effects::Effects;
 use crate::state::flips::flipped;
-use crate::{Corruption, File, Halt, MS, Micros, Round, StationId, encode};
+use crate::timers::SCRUB_EVERY;
+use crate::{Corruption, File, Halt, Micros, Round, StationId, encode};
 
 /// The log of a founding member starts here, so that it is ahead of an empty one.
 pub(super) const FOUNDING: Position = Position { term: 1, index: 1 };
 
 /// No real term or index comes near this, and no sum of a few below it overflows.
 const MAX_POSITION: u64 = 1 << 56;
-
-/// How often some of the entries are checked for flipped bits, and about how many bytes of them.
-const SCRUB_EVERY: Micros = 250 * MS;
-const SCRUB_BYTES: usize = 1 << 20;
 
 #[derive(Serialize, Deserialize)]
 enum Record {

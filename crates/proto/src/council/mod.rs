@@ -50,11 +50,9 @@ pub use self::wire::CouncilMessage;
 pub(crate) use self::wire::Progress;
 use self::wire::{Base, Body, Entry, Purpose, RaftMessage};
 use self::writes::Writes;
+use crate::config::MAX_ENTRIES;
 use crate::io::effects::Effects;
 use crate::{Chain, Corruption, File, Halt, Link, Message, Micros, Round, StationId};
-
-/// A member with this many entries that it cannot drop takes no more.
-const MAX_ENTRIES: usize = 1 << 14;
 
 /// What the council needs to know of the rest of the node.
 pub(crate) struct Circumstances<'a> {

@@ -4,10 +4,8 @@
 //! can name any number of empty updates. So each counts once a round, and a token bucket holds them all
 //! to a little over what as many honest stations would send.
 
+use crate::config::PARTICIPATION_HEADROOM;
 use crate::{Entry, Roster, Verdict};
-
-/// The partly trusted stations may together count for this many times their expected share.
-const HEADROOM: f32 = 1.25;
 
 #[derive(Default)]
 pub(crate) struct Participation {
@@ -26,7 +24,7 @@ impl Participation {
             }
         }
         let leaves = roster.iter().filter(|(id, _)| !roster.is_trusted(*id)).count() as f32;
-        self.tokens = (self.tokens + HEADROOM * expected * leaves).min(2.0 * leaves);
+        self.tokens = (self.tokens + PARTICIPATION_HEADROOM * expected * leaves).min(2.0 * leaves);
         let others = others.min(self.tokens as u32);
         self.tokens -= others as f32;
         trusted + others

@@ -12,9 +12,9 @@ use raft::{
     Storage, StorageError,
 };
 
-use super::election::{ELECTION_TICKS, HEARTBEAT_TICKS};
 use super::log::{HardState, Log};
 use super::wire::{Base, Entry, Position, Purpose, RaftMessage, SeatChange};
+use crate::timers::{ELECTION_TICKS, HEARTBEAT_TICKS};
 use crate::{Micros, StationId, encode};
 
 /// One member's Raft state machine, with its log.

@@ -24,17 +24,11 @@ use super::witnesses::Witnesses;
 use super::{Circumstances, Council, CouncilMessage, send};
 use crate::io::effects::Effects;
 use crate::state::seal::TERM_LEAP;
-use crate::tree::links::PING_INTERVAL;
-use crate::{File, Micros, Round, SECOND, StationId};
+use crate::timers::{CLAIM_PATIENCE, PING_INTERVAL, WITNESS_WAIT};
+use crate::{File, Micros, Round, StationId};
 
 /// A witness that claims a later term than this is lying.
 const MAX_TERM: u64 = TERM_LEAP << 20;
-
-/// How long the last witnesses are waited for. They may have seals that would otherwise be abandoned.
-const STRAGGLERS: Micros = 3 * SECOND / 2;
-
-/// How long a station that claims newer seals has to produce them, if enough others vouch without it.
-const CLAIM_PATIENCE: Micros = 20 * SECOND;
 
 pub(super) enum Rejoin {
     Asking(Inquiry),
@@ -168,7 +162,7 @@ impl Inquiry {
         let highest = highest?;
         // At a founding, this wait is all that stands for the word of most stations.
         let has_heard_all = self.calling.is_empty()
-            || if is_founding { has_waited } else { now - self.raised.0 > STRAGGLERS };
+            || if is_founding { has_waited } else { now - self.raised.0 > WITNESS_WAIT };
         if self.raise_to == 0 {
             if has_heard_all {
                 self.raise(now, ours);

@@ -9,45 +9,23 @@ use std::sync::Arc;
 use bytes::Bytes;
 use relaywood_optim::{Conditions, Survey, tune};
 
+use crate::config::{
+    FULL_LINK, LARGE_SUMS_LINK_SHARE, MAX_ARREARS, MAX_OPENED, MAX_STRETCH, MAX_WINDOW,
+    NOMINAL_BITS, ROUNDS_PER_COMMIT_LATENCY, SUMS_LINK_SHARE,
+};
 use crate::council::participation::Participation;
 use crate::council::table::Summary;
 use crate::relay::sums::{Open, Sum};
 use crate::state::bound::bounded;
-use crate::state::layout::NOMINAL_BITS;
 use crate::state::replay::{Proposal, audit};
 use crate::state::replica::{Fragment, Replica};
+use crate::timers::{FIRST_PERIOD, MAX_PERIOD, MIN_PERIOD, NEW_LEADER_WAIT};
 use crate::wire::ids::{micros, seconds};
-use crate::wire::schedule::MAX_PERIOD;
 use crate::{
     Amendment, Chain, Corruption, Digest, Entry, FragmentId, Keys, MS, Micros, PackedManifest,
     Report, Round, RoundParams, SECOND, Schedule, Seal, Settings, Signature, StationId, Vector,
     Verdict,
 };
-
-/// The most rounds that are open at once.
-pub(crate) const MAX_WINDOW: u64 = 128;
-/// The most rounds that one seal opens. They cannot be closed again, and a restart waits them all out,
-/// so one wild report of a delay must not open many.
-const OPENING: u64 = 6;
-/// The length of a round until the stations have been heard from.
-pub(crate) const FIRST_PERIOD: Micros = 100 * MS;
-const MIN_PERIOD: Micros = 20 * MS;
-/// The share of the busiest link that sealed sums may take. The rest is for catching up.
-const LINK_SHARE: f32 = 2.0 / 3.0;
-/// A large model's rounds are long and even, so they need less room for bursts.
-const LARGE_LINK_SHARE: f32 = 0.75;
-/// A link that needs more than this share of a round is failing to keep up.
-const FULL_LINK: f32 = 0.9;
-/// Rounds shorter than this share of the commit latency would add traffic, and hardly shorten it.
-const ROUNDS_PER_COMMIT_LATENCY: Micros = 24;
-
-/// The most that one station's failing link may lengthen everyone's rounds.
-const MAX_STRETCH: Micros = 10;
-
-/// The most overdue rounds that are made up for after a stall. Beyond that, the schedule shifts.
-const MAX_ARREARS: Micros = 8;
-/// How long a new leader waits for the heads of the branches to send again what they hold.
-const GATHERING: Micros = 15 * MS;
 
 /// What the sealer reads from the rest of the node.
 pub(crate) struct Desk<'a> {
@@ -99,7 +77,7 @@ impl Sealer {
             first_round: round,
             ahead: BTreeMap::new(),
             schedule: Schedule { round, at, period, quickening: None },
-            not_before: now + GATHERING,
+            not_before: now + NEW_LEADER_WAIT,
             target_period: period,
             round_bytes: chain.layout().len(FragmentId(0)) as f32 * NOMINAL_BITS / 8.0,
             clock_zero: applied_at - head.map_or(0, |seal| seal.elapsed_ms as Micros * MS),
@@ -224,7 +202,7 @@ impl Sealer {
             checksum,
             state: Digest::default(),
             metadata: Digest::default(),
-            horizon: (round + window).clamp(self.tip.horizon(), self.tip.horizon() + OPENING),
+            horizon: (round + window).clamp(self.tip.horizon(), self.tip.horizon() + MAX_OPENED),
             stable: desk.stable.max(self.tip.stable()),
             term: desk.term,
             elapsed_ms: ((now - self.clock_zero) / MS) as u64,
@@ -381,7 +359,8 @@ impl Sealer {
         let (survey, settings) = (&desk.summary.survey, desk.settings);
         let fragments = settings.layout.fragments as f32;
         let for_learning = micros(tune::sweep_s(survey) / fragments);
-        let share = if settings.layout.is_large() { LARGE_LINK_SHARE } else { LINK_SHARE };
+        let share =
+            if settings.layout.is_large() { LARGE_SUMS_LINK_SHARE } else { SUMS_LINK_SHARE };
         let for_links = (self.round_bytes * 8.0 / desk.bottleneck_mbit / share) as Micros;
         // With a large model, a long commit latency is a station that is catching up. Nobody waits for that.
         let commit_latency_s =

@@ -8,12 +8,8 @@ use std::collections::BTreeMap;
 
 use super::raft::Raft;
 use super::wire::{Base, SeatChange};
+use crate::timers::{MEMBER_TIMEOUT, URGENT_MEMBER_TIMEOUT};
 use crate::{Amendment, Chain, Micros, Roster, SECOND, Settings, StationId};
-
-/// How long a member may be away before it is replaced. Most restarts take less.
-const GONE: Micros = 25 * SECOND;
-/// The same, when several are away at once and the majority is wearing thin.
-const AWAY: Micros = 6 * SECOND;
 
 fn size(settings: &Settings, roster: &Roster) -> usize {
     let relays = roster.iter().filter(|(id, _)| roster.may_relay(*id)).count();
@@ -119,9 +115,9 @@ impl Watch {
             seat.matched = matched;
         }
         let ten_rounds = 10 * Micros::from(tip.head()?.period_us);
-        let is_away = |seat: &&Seat| now - seat.well_at > AWAY.max(ten_rounds);
+        let is_away = |seat: &&Seat| now - seat.well_at > URGENT_MEMBER_TIMEOUT.max(ten_rounds);
         let hurry = self.seats.values().filter(is_away).count() > 1;
-        let gone = if hurry { AWAY } else { GONE }.max(ten_rounds);
+        let gone = if hurry { URGENT_MEMBER_TIMEOUT } else { MEMBER_TIMEOUT }.max(ten_rounds);
         let leaving = &tip.metadata().admin.leaving;
         // While a member is being replaced, the extra seat is its successor's and no sign of crowding.
         let stays = |(id, seat)| !is_away(&seat) && !leaving.contains_key(id);

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use relaywood_optim::{Sample, Survey};
 use serde::{Deserialize, Serialize};
 
+use crate::config::ROWS_LINK_SHARE;
 use crate::io::context::Context;
 use crate::origin::Origin;
 use crate::state::follower::Follower;
@@ -17,8 +18,6 @@ use crate::{Incarnation, Metadata, Micros, Roster, Round, SECOND, StationId};
 
 /// About the size of a row on the wire.
 const ROW_BITS: f32 = 320.0;
-/// The share of any member's link that everyone's rows may take, since it may lead.
-const LINK_SHARE: f32 = 0.01;
 
 /// What a station says of itself.
 ///
@@ -108,7 +107,7 @@ impl Table {
     /// Fits the time between rows to the roster's size and the council's links.
     pub fn replan(&mut self, Metadata { roster, council, .. }: &Metadata) {
         let mbit = council.iter().map(|id| roster.link_mbit(*id)).fold(f32::INFINITY, f32::min);
-        let refresh_s = roster.0.len() as f32 * ROW_BITS / (LINK_SHARE * mbit * 1e6);
+        let refresh_s = roster.0.len() as f32 * ROW_BITS / (ROWS_LINK_SHARE * mbit * 1e6);
         self.refresh = micros(refresh_s.clamp(1.0, 60.0));
     }
 

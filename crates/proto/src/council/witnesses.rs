@@ -7,15 +7,9 @@
 use std::collections::BTreeMap;
 
 use super::wire::Progress;
-use crate::{Micros, Roster, SECOND, StationId};
-
-/// How many are asked while there may still be a leader, and at the very start of a run.
-const FEW: usize = 8;
-/// The most that are dialled at once, and for how long before the next have their turn.
-const AT_ONCE: usize = 128;
-const TURN: Micros = 2 * SECOND;
-/// How many of those that are ahead are tried as parents at once.
-const DONORS: usize = 4;
+use crate::config::{DONORS, FIRST_WITNESSES, WITNESSES_AT_ONCE};
+use crate::timers::WITNESS_TURN;
+use crate::{Micros, Roster, StationId};
 
 #[derive(Default)]
 pub(super) struct Witnesses {
@@ -30,7 +24,7 @@ pub(super) struct Witnesses {
 /// At most `count` of `ids`, and others in each turn.
 fn in_turn(now: Micros, mut ids: Vec<StationId>, count: usize) -> Vec<StationId> {
     if ids.len() > count {
-        let first = (now / TURN).unsigned_abs() as usize * count % ids.len();
+        let first = (now / WITNESS_TURN).unsigned_abs() as usize * count % ids.len();
         ids.rotate_left(first);
         ids.truncate(count);
     }
@@ -59,11 +53,11 @@ impl Witnesses {
 
     /// Those to ask now, out of `all` or of the first few: any that has not answered yet.
     pub fn unheard(&self, now: Micros, all: bool) -> Vec<StationId> {
-        let asked = self.outside.iter().take(if all { usize::MAX } else { FEW });
+        let asked = self.outside.iter().take(if all { usize::MAX } else { FIRST_WITNESSES });
         in_turn(
             now,
             asked.copied().filter(|id| !self.testimony.contains_key(id)).collect(),
-            AT_ONCE,
+            WITNESSES_AT_ONCE,
         )
     }
 

@@ -4,14 +4,10 @@ use std::collections::VecDeque;
 
 use super::Council;
 use super::raft::{Batch, Outgoing};
+use crate::config::{MAX_DISK_LAG, MAX_UNSYNCED_BATCHES};
 use crate::io::effects::Effects;
 use crate::timers::recent::Recent;
 use crate::{File, Micros, SECOND, Ticket};
-
-/// A member with this many writes that have not finished takes no more entries.
-const MAX_UNSYNCED: usize = 256;
-/// A leader makes way when its disk is this many entries behind: changes of seats do wait for it.
-const MAX_DISK_LAG: u64 = 64;
 
 /// One batch of Raft's work, waiting for the disk.
 struct Unsynced {
@@ -40,7 +36,7 @@ impl Writes {
     }
 
     pub fn has_room(&self) -> bool {
-        self.unsynced.len() < MAX_UNSYNCED
+        self.unsynced.len() < MAX_UNSYNCED_BATCHES
     }
 
     pub fn usual_sync(&self) -> Micros {

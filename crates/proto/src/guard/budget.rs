@@ -12,10 +12,8 @@
 
 use std::collections::BTreeMap;
 
+use crate::config::MAX_BACKLOG_SWEEPS;
 use crate::{Chain, Entry, Round, RoundParams, StationId, Verdict};
-
-/// The most sweeps of backlog that a trusted origin may save up for. A longer one drains as it ages.
-const MAX_BACKLOG_SWEEPS: u32 = 32;
 
 /// What an origin is taken to have saved when its last offer did not come this way.
 #[derive(Clone, Copy, PartialEq)]

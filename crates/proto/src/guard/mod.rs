@@ -17,18 +17,16 @@ pub(crate) use self::quarantine::Quarantines;
 use self::rate_limiter::RateLimiter;
 pub(crate) use self::rate_limiter::Request;
 pub use self::sponsors::Sponsors;
+use crate::config::MAX_REPORTED;
 use crate::io::context::{Context, Place};
 use crate::io::effects::Effects;
 use crate::relay::sums::{Sum, Sums};
 use crate::state::follower::Follower;
-use crate::wire::message::MAX_REPORTED;
+use crate::timers::LEAF_MAY_TRAIL;
 use crate::{
     Amendment, Chain, Entry, Link, Message, Micros, Parcel, Rejection, Report, Round, RoundParams,
-    SECOND, Seal, StationId,
+    Seal, StationId,
 };
-
-/// A partly trusted station is not believed to wait much longer for its seals than its parent does.
-const LEAF_MAY_TRAIL: Micros = 3 * SECOND;
 
 pub(crate) struct Guard {
     budgets: Budgets,

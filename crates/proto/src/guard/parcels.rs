@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use super::Budgets;
-use crate::origin::outbox::MAX_OFFERED;
+use crate::config::MAX_OFFERED;
 use crate::relay::sums::Sum;
 use crate::{Chain, Entry, Parcel, Rejection, RoundParams, StationId, Verdict};
 

@@ -7,24 +7,10 @@
 
 use std::collections::BTreeMap;
 
-/// Only a station that uses more than this share of the clip is watched. Ordinary ones use a quarter.
-const HEAVY_CLIPS: f32 = 0.6;
-/// It must also use this many times the watcher's own norm, in case the clip is just out of date.
-const HEAVY_NORMS: f32 = 1.5;
-/// The weight of one offer in the running means of spending, and of vectors.
-const SPENDING_BLEND: f32 = 0.1;
-const VECTOR_BLEND: f32 = 0.02;
-/// The first offers only start the running means.
-const WARM_UP: u32 = 4;
-/// The offers from one judgement to the next.
-const HEARING: u32 = 24;
-/// The evidence that each judgement overlooks, in standard errors, so that noise does not add up.
-const FORGIVEN: f32 = 1.5;
-/// The total of the remaining evidence that convicts.
-const PROOF: f32 = 6.0;
-/// A large model is judged on a sample, so that a suspect takes at most half a megabyte.
-const MAX_VALUES: usize = 8192;
-const MAX_FRAGMENTS: u32 = 8;
+use crate::config::{
+    EVIDENCE_FORGIVEN, EVIDENCE_TO_CONVICT, HEAVY_CLIPS, HEAVY_NORMS, OFFERS_PER_JUDGEMENT,
+    SAMPLED_FRAGMENTS, SAMPLED_VALUES, SPENDING_BLEND, VECTOR_BLEND, WARM_UP_OFFERS,
+};
 
 /// One update of the station, and what it is judged against.
 pub(crate) struct Offer<'a> {
@@ -94,7 +80,7 @@ pub(crate) struct PoisoningDetector {
 impl PoisoningDetector {
     /// Takes the child's next update, and says whether that convicts it.
     pub fn convicts(&mut self, offer: &Offer) -> bool {
-        if offer.fragment >= MAX_FRAGMENTS {
+        if offer.fragment >= SAMPLED_FRAGMENTS {
             return false;
         }
         let Some(last) = self.last_sweeps.insert(offer.fragment, offer.sweep) else { return false };
@@ -111,7 +97,7 @@ impl PoisoningDetector {
 
 impl Case {
     fn hear(&mut self, offer: &Offer) -> bool {
-        let stride = offer.values.len().div_ceil(MAX_VALUES).max(1);
+        let stride = offer.values.len().div_ceil(SAMPLED_VALUES).max(1);
         let mut direction: Vec<_> =
             offer.values.iter().step_by(stride).map(|v| *v as f32).collect();
         let length = dot(&direction, &direction).sqrt().max(1.0);
@@ -123,17 +109,17 @@ impl Case {
         let blend = VECTOR_BLEND.max(1.0 / means.offers as f32);
         let turn = depart(&mut means.direction, &direction, blend);
         let travel = depart(&mut means.weights, &weights, blend);
-        if means.offers <= WARM_UP {
+        if means.offers <= WARM_UP_OFFERS {
             return false;
         }
         self.leading.add(&direction, &travel);
         self.yielding.add(&turn, &travel);
-        self.offers = (self.offers + 1) % HEARING;
+        self.offers = (self.offers + 1) % OFFERS_PER_JUDGEMENT;
         if self.offers == 0 {
-            let in_favour = self.leading.weigh() + self.yielding.weigh() + FORGIVEN;
+            let in_favour = self.leading.weigh() + self.yielding.weigh() + EVIDENCE_FORGIVEN;
             self.suspicion = (self.suspicion - in_favour).max(0.0);
         }
-        self.suspicion > PROOF
+        self.suspicion > EVIDENCE_TO_CONVICT
     }
 }
 

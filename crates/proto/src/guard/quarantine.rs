@@ -5,13 +5,9 @@
 
 use std::collections::BTreeMap;
 
-use crate::{Amendment, Chain, Micros, SECOND, StationId};
-
-/// A first quarantine lasts at least this long. Each later one is sixteen times the last.
-const FIRST_TERM: Micros = 30 * SECOND;
-const MAX_REPEATS: u32 = 2;
-/// It also lasts until no accusation has come for this long, as reports pause during a repair.
-const QUIET: Micros = 2 * SECOND;
+use crate::config::QUARANTINE_REPEATS;
+use crate::timers::{FIRST_QUARANTINE, QUIET_BEFORE_RELEASE};
+use crate::{Amendment, Chain, Micros, StationId};
 
 #[derive(Default)]
 struct History {
@@ -38,15 +34,17 @@ impl Quarantines {
             let history = self.0.entry(station).or_default();
             history.accused_at = now;
             if !tip.is_quarantined(station) {
-                history.earliest_release = now + (FIRST_TERM << (4 * history.times));
-                history.times = MAX_REPEATS.min(history.times + 1);
+                history.earliest_release = now + (FIRST_QUARANTINE << (4 * history.times));
+                history.times = QUARANTINE_REPEATS.min(history.times + 1);
                 amendments.push(Amendment::Quarantine(station));
             }
         }
         for &station in &tip.metadata().quarantined {
             let inherited = History { times: 1, earliest_release: now, accused_at: now };
             let history = self.0.entry(station).or_insert(inherited);
-            if now - history.accused_at > QUIET && (stopped || now >= history.earliest_release) {
+            if now - history.accused_at > QUIET_BEFORE_RELEASE
+                && (stopped || now >= history.earliest_release)
+            {
                 amendments.push(Amendment::Release(station));
             }
         }

@@ -3,24 +3,9 @@
 use std::collections::BTreeMap;
 
 use super::poisoning_detector::{Offer, PoisoningDetector};
-use crate::{Link, Micros, Round, SECOND, StationId};
-
-/// This many offences, each soon after the last, make an accusation.
-const STRIKES: u32 = 3;
-/// An offence is forgotten after this long, and a few sweeps more, without another.
-const MEMORY: Micros = 4 * SECOND;
-const MEMORY_SWEEPS: Micros = 4;
-
-/// How long an adoption or a spoiled sum is reported for, so that it reaches the leader.
-const NEWS: Micros = SECOND;
-
-/// A partly trusted station's requests are paid for in this station's time. An honest one sends ten
-/// pings a second and a parcel a round, and a pause here can make some hundreds arrive at once.
-const MESSAGE_COST: Micros = SECOND / 100;
-const BURST: Micros = 1024 * MESSAGE_COST;
-
-/// A leaf sends one parcel for a round, and may send it again after losing its connection.
-const PARCELS_PER_ROUND: u32 = 2;
+use crate::config::{OFFENCE_MEMORY_SWEEPS, PARCELS_PER_ROUND, STRIKES};
+use crate::timers::{MESSAGE_BURST, MESSAGE_COST, OFFENCE_MEMORY, REPORTED_FOR};
+use crate::{Link, Micros, Round, StationId};
 
 /// Something that a neighbour has this station do.
 #[derive(Clone, Copy)]
@@ -67,7 +52,8 @@ impl RateLimiter {
         let neighbour = self.neighbours.entry(link.peer()).or_default();
         let earlier = if now < neighbour.forgiven_at { neighbour.offences } else { 0 };
         neighbour.offences = earlier.saturating_add(matches!(link, Link::In(_)).into());
-        neighbour.forgiven_at = now + MEMORY + MEMORY_SWEEPS * self.fragments * period;
+        neighbour.forgiven_at =
+            now + OFFENCE_MEMORY + OFFENCE_MEMORY_SWEEPS * self.fragments * period;
     }
 
     /// Studies a child's own update, and says whether that is grounds enough for an accusation.
@@ -110,7 +96,7 @@ impl RateLimiter {
 
     /// The leaves adopted lately. One that has gone again still counts, or it could move unseen.
     pub fn adopted(&self, now: Micros) -> impl Iterator<Item = StationId> {
-        self.adopted.iter().filter(move |(_, at)| now - **at < NEWS).map(|(leaf, _)| *leaf)
+        self.adopted.iter().filter(move |(_, at)| now - **at < REPORTED_FOR).map(|(leaf, _)| *leaf)
     }
 
     pub fn note_spoiled_sum(&mut self, now: Micros) {
@@ -118,7 +104,7 @@ impl RateLimiter {
     }
 
     pub fn has_seen_spoiled_sum(&self, now: Micros) -> bool {
-        self.spoiled_at.is_some_and(|at| now - at < NEWS)
+        self.spoiled_at.is_some_and(|at| now - at < REPORTED_FOR)
     }
 
     /// Whether to decode a leaf's parcel for `round`, when `sealed` is the newest seal. A parcel of a
@@ -146,7 +132,7 @@ impl RateLimiter {
             Request::Edge => 16 * MESSAGE_COST,
         };
         let paid_at = self.neighbours.entry(peer).or_default().paid_at.get_or_insert(now);
-        let admitted = *paid_at - now < BURST;
+        let admitted = *paid_at - now < MESSAGE_BURST;
         if admitted {
             *paid_at = now.max(*paid_at) + cost;
         }
@@ -157,7 +143,7 @@ impl RateLimiter {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::MS;
+    use crate::{MS, SECOND};
 
     const PEER: StationId = StationId(7);
     const PERIOD: Micros = 100 * MS;

@@ -12,15 +12,8 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use crate::config::{ALARM_ROUNDS, FREE_MOVES, ROUNDS_PER_MOVE};
 use crate::{Round, StationId};
-
-/// A free leaf may change sponsor this many times in quick succession, and once more for every
-/// `ROUNDS_PER_MOVE` rounds that pass.
-const FREE_MOVES: u64 = 8;
-const ROUNDS_PER_MOVE: u64 = 64;
-/// How long every leaf is tied after a spoiled sum. Liars can spoil sums for about one commit latency in this
-/// time, however many of them there are.
-const ALARM_ROUNDS: u64 = 1024;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Sponsor {

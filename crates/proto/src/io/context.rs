@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use rand::{SeedableRng, rngs::StdRng};
 
-use crate::council::sealer::FIRST_PERIOD;
 use crate::io::effects::Effects;
+use crate::timers::FIRST_PERIOD;
 use crate::{EdgeId, Genesis, Keys, Micros, Round, Schedule, Settings, StationId};
 
 /// This station's identity, its time and the queue of what it wants done.

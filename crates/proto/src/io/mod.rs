@@ -2,6 +2,7 @@
 
 pub(crate) mod context;
 pub(crate) mod effects;
+pub(crate) mod reason;
 
 use std::fmt;
 use std::sync::Arc;

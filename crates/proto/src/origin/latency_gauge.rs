@@ -3,13 +3,9 @@
 //! The leader sets the length of rounds, the horizon and the learning rate by the latencies that stations
 //! report. A station that is catching up gets old seals, and must not pass their age off as its latency.
 
+use crate::Micros;
 use crate::timers::recent::Recent;
-use crate::{MS, Micros, SECOND};
-
-/// A latency that is more than twice the usual, and this much, is a jump.
-const JITTER: Micros = 200 * MS;
-/// A jump is believed once it has lasted this long without shrinking.
-const PATIENCE: Micros = 2 * SECOND;
+use crate::timers::{LATENCY_JUMP, LATENCY_PATIENCE};
 
 #[derive(Default)]
 pub(crate) struct LatencyGauge {
@@ -26,12 +22,12 @@ impl LatencyGauge {
         if span < 0 {
             return;
         }
-        if self.get().is_some_and(|usual| span > 2 * usual + JITTER) {
+        if self.get().is_some_and(|usual| span > 2 * usual + LATENCY_JUMP) {
             let (since, trailed) = *self.jump.get_or_insert((now, trailing));
             if trailing + 1 < trailed {
                 self.jump = Some((now, trailing));
                 return;
-            } else if now - since < PATIENCE {
+            } else if now - since < LATENCY_PATIENCE {
                 return;
             }
             self.latencies = Recent::default();
@@ -49,6 +45,7 @@ impl LatencyGauge {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::{MS, SECOND};
 
     const PERIOD: Micros = 100 * MS;
 

@@ -21,16 +21,15 @@ use crate::guard::Guard;
 use crate::io::context::{Context, Place};
 use crate::relay::sums::{Sum, Sums};
 use crate::state::follower::Follower;
+use crate::timers::FIRST_STEP_WAIT;
 use crate::wire::ids::{micros, seconds};
 use crate::{
-    Chain, Entry, Flush, FragmentId, Heartbeat, Incarnation, Micros, Round, RoundParams, SECOND,
-    Ticket, UpdateId, Vector, View,
+    Chain, Entry, Flush, FragmentId, Heartbeat, Incarnation, Micros, Round, RoundParams, Ticket,
+    UpdateId, Vector, View,
 };
 
 /// The greatest norm of any update, in quantisation steps, so that no value overflows.
 const MAX_STEPS: f64 = (i32::MAX / 2) as f64;
-/// A station whose trainer has given no norm this long after it could start is taken to be only a relay.
-const FIRST_STEP_WAIT: Micros = 10 * SECOND;
 
 pub(crate) struct Origin {
     outbox: Outbox,

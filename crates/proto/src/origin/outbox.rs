@@ -10,6 +10,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::config::{
+    LEAST_SETTLED_BYTES, MAX_OFFERED, MAX_UNSYNCED_UPDATES, MAX_WEIGHTED, OUTBOX_BYTES_PER_VALUE,
+    OUTBOX_SLACK_BYTES, OUTBOX_SLACK_PER_VALUE, OUTBOX_SWEEPS, SMALL_OUTBOX, UNPACKED_UPDATES,
+};
 use crate::io::effects::Effects;
 use crate::relay::sums::Sum;
 use crate::state::flips::flipped;
@@ -17,25 +21,6 @@ use crate::{
     Chain, Corruption, Digest, Entry, Event, File, Flush, FragmentId, Halt, Incarnation, Layout,
     Round, StationId, Ticket, Update, UpdateId, Vector, Verdict, Weighting, encode,
 };
-
-/// With this many sweeps of updates waiting, the station stops accepting. A station that is cut off
-/// logs ever more rarely, and ten days of a large model's work take about 45.
-const MAX_SWEEPS: usize = 64;
-/// The same, for their bytes: as much as two more copies of the weights.
-const MAX_BYTES_PER_VALUE: usize = 8;
-/// A small model's sweeps are short and light, so its log may hold this many updates and bytes anyway.
-const SMALL_LOG: (usize, usize) = (4096, 256 << 20);
-const MAX_UNSYNCED: usize = 8;
-const MAX_FRESH: usize = 2;
-/// A backlog drains this many updates a round, and this many refusals, which carry no vector.
-const MAX_WEIGHTED: usize = 16;
-pub(crate) const MAX_OFFERED: usize = 64;
-/// The log is rewritten once it holds this much that is settled, and more of that than of the rest.
-const SLACK_BYTES: usize = 2 << 20;
-/// A long fragment's log gets this much for each value, or it would be rewritten every few rounds.
-const SLACK_PER_VALUE: usize = 16;
-/// A settled update counts for at least this much, as every restart has to go through them all.
-const LEAST_SETTLED_BYTES: usize = SLACK_BYTES / 128;
 
 #[derive(Serialize, Deserialize)]
 enum Record {
@@ -167,9 +152,9 @@ impl Outbox {
 
     pub fn has_room(&self, layout: &Layout) -> bool {
         let unsynced = |(_, state): &&(Update, State)| matches!(state, State::Unsynced(_));
-        self.waiting.len() < SMALL_LOG.0.max(MAX_SWEEPS * layout.fragments as usize)
-            && self.waiting_bytes < SMALL_LOG.1.max(MAX_BYTES_PER_VALUE * layout.parameters)
-            && self.waiting.iter().rev().take_while(unsynced).count() < MAX_UNSYNCED
+        self.waiting.len() < SMALL_OUTBOX.0.max(OUTBOX_SWEEPS * layout.fragments as usize)
+            && self.waiting_bytes < SMALL_OUTBOX.1.max(OUTBOX_BYTES_PER_VALUE * layout.parameters)
+            && self.waiting.iter().rev().take_while(unsynced).count() < MAX_UNSYNCED_UPDATES
             && self.next_id.sequence < u32::MAX
     }
 
@@ -207,7 +192,7 @@ impl Outbox {
                     .contains(&(0.999 * flush.scale.clip * flush.weight)),
             },
         };
-        self.fresh.truncate(MAX_FRESH - 1);
+        self.fresh.truncate(UNPACKED_UPDATES - 1);
         self.fresh.push_front((Digest::of(&update), values));
         self.next_id.sequence += 1;
         let ticket =
@@ -369,7 +354,8 @@ impl Outbox {
             self.waiting_bytes -= size(&update);
             self.settled_bytes += size(&update).max(LEAST_SETTLED_BYTES);
         }
-        let slack_bytes = SLACK_BYTES.max(SLACK_PER_VALUE * chain.layout().len(FragmentId(0)));
+        let slack_bytes =
+            OUTBOX_SLACK_BYTES.max(OUTBOX_SLACK_PER_VALUE * chain.layout().len(FragmentId(0)));
         if self.settled_bytes > slack_bytes.max(self.waiting_bytes) {
             self.settled_bytes = 0;
             let kept = self.kept.iter().map(|kept| &kept.update);

@@ -3,15 +3,8 @@
 //! Every station counts equally, so an update's weight is the time for which its trainer worked. Nothing
 //! here makes it lighter for its age. That is for the staleness rule alone, whose verdicts are on record.
 
+use crate::config::{PROMPT_SWEEPS, PROMPT_UPDATES, SHARE_OF_BACKLOG};
 use crate::{FragmentId, Layout, Micros, Round, SECOND};
-
-/// A station that hears no seals lets each update stand for up to this share of its backlog. The log
-/// then grows only with the logarithm of an outage's length.
-const SHARE_OF_BACKLOG: f32 = 0.25;
-/// It still logs every second, while fewer than this many sweeps of updates wait...
-const PROMPT_SWEEPS: usize = 256;
-/// ...and fewer than this many updates.
-const PROMPT_UPDATES: usize = 2048;
 
 /// How long one sweep and one step of the trainer take.
 #[derive(Clone, Copy)]

@@ -11,6 +11,7 @@
 use std::ops::RangeInclusive;
 
 use super::{Due, Policy, Sealing};
+use crate::config::LOCKSTEP_MOST_LOGGING;
 use crate::council::sealer::Sealer;
 use crate::council::table::Summary;
 use crate::io::context::{Context, Place};
@@ -18,10 +19,6 @@ use crate::origin::Origin;
 use crate::relay::Relay;
 use crate::state::follower::Follower;
 use crate::{Chain, EdgeId, Link, Message, Round, View};
-
-/// A large model's fragments are flushed as the disk takes them, so that the first are on their way
-/// while the rest are still being coded.
-const MOST_LOGGING: u64 = 2;
 
 /// This station's part in the step under way.
 #[derive(Default)]
@@ -100,7 +97,7 @@ impl Policy for Barrier {
         }
         for round in step_rounds(chain).map(Round) {
             if round > self.flush {
-                if chain.layout().is_large() && logging >= MOST_LOGGING {
+                if chain.layout().is_large() && logging >= LOCKSTEP_MOST_LOGGING {
                     break;
                 }
                 due.extend(origin.flush_one_step(chain, round).map(Due::Flush));

@@ -13,8 +13,8 @@ use crate::council::table::Summary;
 use crate::io::context::{Context, Place};
 use crate::origin::Origin;
 use crate::relay::Relay;
-use crate::relay::children::MARGIN;
 use crate::state::follower::Follower;
+use crate::timers::DEADLINE_MARGIN;
 use crate::{Chain, Entry, Flush, Micros, Round, Schedule, View};
 
 /// Something that it is time for the origin to do.
@@ -106,7 +106,7 @@ pub(crate) fn is_timed(cx: &Context, chain: &Chain, sealer: Option<&Sealer>) -> 
 pub(crate) fn is_urgent_change(now: Micros, old: Option<Schedule>, new: Option<Schedule>) -> bool {
     old.zip(new).is_some_and(|(old, new)| {
         let round = new.first_open(now);
-        new.close(round) + MARGIN < old.close(round) || new.period > old.period * 5 / 4
+        new.close(round) + DEADLINE_MARGIN < old.close(round) || new.period > old.period * 5 / 4
     })
 }
 

@@ -4,26 +4,16 @@
 //! sum goes inward. Sums go outward ahead of their seal only where the link has room for them.
 
 use super::{Due, Policy, Sealing};
+use crate::config::{LATE_PARCELS, MAX_HALVINGS, MAX_PARCELS, NOMINAL_BITS};
 use crate::council::sealer::Sealer;
 use crate::council::table::Summary;
 use crate::io::context::{Context, Place};
 use crate::origin::Origin;
 use crate::relay::{Outward, Relay};
 use crate::state::follower::Follower;
-use crate::state::layout::NOMINAL_BITS;
-use crate::tree::links::PING_INTERVAL;
+use crate::timers::{PING_INTERVAL, WORTHWHILE_LEAD};
 use crate::wire::ids::micros;
-use crate::{Chain, Entry, FragmentId, Link, MS, Micros, Relaying, Round, Schedule};
-
-/// The most parcels that cross an edge in one direction for one round.
-const MAX_PARCELS: u32 = 16;
-/// Paced relaying sends inward once, and then this many more for stragglers.
-const LATE_PARCELS: usize = 3;
-/// Paced relaying sends outward no less than a usual round's updates, halved this many times.
-const MAX_HALVINGS: u32 = 3;
-/// Paced relaying sends nothing outward if its seal will follow within this time. The trainer's
-/// look-ahead forecasts that far well enough without it.
-const WORTHWHILE_LEAD: Micros = 400 * MS;
+use crate::{Chain, Entry, FragmentId, Link, Micros, Relaying, Round, Schedule};
 
 /// Fires once for each round, at some time before it closes, however the schedule shifts.
 struct Alarm {

@@ -3,34 +3,20 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use crate::config::{MAX_BACKLOG, NOMINAL_BITS};
 use crate::io::effects::Effects;
 use crate::relay::sums::Open;
-use crate::state::layout::NOMINAL_BITS;
 use crate::state::replica::{Replica, Sealed};
 use crate::telemetry::Subscription;
 use crate::timers::recent::Recent;
-use crate::tree::links::PING_INTERVAL;
+use crate::timers::{
+    CHILD_TIMEOUT, DEADLINE_MARGIN, IDLE_LINK_TIMEOUT, MAX_JITTER_MARGIN, MAX_PARCEL_MARGIN,
+    PING_INTERVAL, SEALS_ONLY_FOR,
+};
 use crate::{
-    Chain, EdgeId, FragmentId, Layout, Link, MS, Message, Micros, Packed, Remainder, Report, Round,
+    Chain, EdgeId, FragmentId, Layout, Link, Message, Micros, Packed, Remainder, Report, Round,
     SECOND, Schedule, StationId, Vector,
 };
-
-/// A connection on which nothing has arrived for this long is closed.
-const IDLE: Micros = 8 * SECOND;
-/// A child that has not pinged for this long, or for three of its gaps, no longer counts in reports.
-const ABSENT: Micros = SECOND;
-/// What a child's deadline leaves, beyond the delays measured, for adding its parcel to the rest.
-pub(crate) const MARGIN: Micros = 3 * MS;
-/// The most that it leaves for uneven delays, unless rounds are long.
-const MOST_SPARE: Micros = 300 * MS;
-/// The most that it leaves for a parcel being slower than a ping, within two to eight rounds. The horizon
-/// is not moved much further than that for a partly trusted station.
-const MOST_EXTRA: Micros = 2 * SECOND;
-/// A link with this many bulk messages waiting gets no more until some have left.
-pub(crate) const MAX_BACKLOG: u32 = 8;
-
-/// After sums have queued for a link, it gets only sealed ones for this long.
-const SPARED: Micros = 5 * SECOND;
 
 /// The far end of a connection that came in.
 #[derive(Default)]
@@ -77,7 +63,9 @@ pub(crate) struct Children {
 impl Guest {
     pub fn note_ping(&mut self, now: Micros, sent_at: Micros) {
         self.ping_delays.push(now, now - sent_at);
-        let gap = self.pinged.map_or(0, |(at, gap)| (now - at).min(IDLE / 3).max(gap * 7 / 8));
+        let gap = self
+            .pinged
+            .map_or(0, |(at, gap)| (now - at).min(IDLE_LINK_TIMEOUT / 3).max(gap * 7 / 8));
         self.pinged = Some((now, gap));
     }
 
@@ -102,14 +90,14 @@ impl Guest {
             extra = extra.max(longest.unwrap_or(guess.min(SECOND))) + ours.period / 8;
         }
         // A guest that is told to aim beyond the horizon sends no parcel that could correct the figure.
-        let most_extra = MOST_EXTRA.clamp(2 * ours.period, 8 * ours.period);
+        let most_extra = MAX_PARCEL_MARGIN.clamp(2 * ours.period, 8 * ours.period);
         let parcel = self.ping_delays.quantile(0.5)? + extra.min(most_extra);
         // A missed round costs one commit latency. Leaving early enough for any stall would cost more, every time.
         let rounds = if layout.fragments > 1 { 9 } else { 3 };
         let most = self.ping_delays.quantile(0.25).max(self.ping_delays.lately())?
-            + MOST_SPARE.max(rounds * ours.period);
+            + MAX_JITTER_MARGIN.max(rounds * ours.period);
         let delay = self.ping_delays.allowance()?.max(parcel).min(most);
-        Some(Schedule { at: ours.at - delay - MARGIN - layout.busy_time(), ..ours })
+        Some(Schedule { at: ours.at - delay - DEADLINE_MARGIN - layout.busy_time(), ..ours })
     }
 }
 
@@ -218,7 +206,8 @@ impl Children {
     pub fn present(&self, now: Micros) -> impl Iterator<Item = (StationId, &Child)> {
         self.iter().filter(move |(id, _)| {
             let Guest { heard_at, pinged, .. } = self.guests[id];
-            now - heard_at < ABSENT.max(3 * pinged.map_or(0, |(_, gap)| gap)) + self.busy_time
+            now - heard_at
+                < CHILD_TIMEOUT.max(3 * pinged.map_or(0, |(_, gap)| gap)) + self.busy_time
         })
     }
 
@@ -237,7 +226,7 @@ impl Children {
             let by_raft = effects.backlogs.get(&Link::Out(*id)).map_or(0, |backlog| backlog / 2);
             let queued = effects.backlog(Link::In(*id)).saturating_add(by_raft) >= 3;
             child.queued_at =
-                queued.then_some(now).or(child.queued_at.filter(|at| now - at < SPARED));
+                queued.then_some(now).or(child.queued_at.filter(|at| now - at < SEALS_ONLY_FOR));
             waiting += usize::from(
                 (queued || child.report.link_need > period)
                     && now - guest.heard_at < 3 * PING_INTERVAL,
@@ -300,7 +289,7 @@ impl Children {
         effects: &mut Effects,
     ) {
         self.guests.retain(|id, guest| {
-            let idle = now - guest.heard_at > IDLE;
+            let idle = now - guest.heard_at > IDLE_LINK_TIMEOUT;
             if idle {
                 effects.hang_up(Link::In(*id));
             }
@@ -343,6 +332,7 @@ impl SharedCoding {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::MS;
 
     const PERIOD: Micros = 100 * MS;
 
@@ -373,7 +363,7 @@ mod tests {
     #[test]
     fn parcels_that_seem_to_take_a_minute_move_a_deadline_by_two_seconds_at_most() {
         let early = head_start(&guest(&[(100, (0, 60 * SECOND))]), SECOND);
-        assert!(early <= 2 * SECOND + 2 * MARGIN, "{early}");
+        assert!(early <= 2 * SECOND + 2 * DEADLINE_MARGIN, "{early}");
     }
 
     #[test]
@@ -382,6 +372,6 @@ mod tests {
         let guest = guest(&[(100, (10 * MS, 10 * MS)), (10, (jump + 10 * MS, jump + 10 * MS))]);
         assert!(guest.parcel_extras.allowance() < Some(10 * MS), "parcels seem slower than pings");
         let early = head_start(&guest, PERIOD) - jump;
-        assert!((0..=MOST_SPARE + MARGIN).contains(&(early - 10 * MS)), "{early}");
+        assert!((0..=MAX_JITTER_MARGIN + DEADLINE_MARGIN).contains(&(early - 10 * MS)), "{early}");
     }
 }

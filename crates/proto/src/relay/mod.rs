@@ -7,7 +7,7 @@ pub(crate) mod sums;
 
 use self::children::{Child, Children, Guest, SharedCoding};
 use self::sums::{Open, Source, Sum, Sums};
-use crate::council::sealer::MAX_WINDOW;
+use crate::config::MAX_WINDOW;
 use crate::guard::{Guard, parcels};
 use crate::io::context::{Context, Place};
 use crate::origin::Origin;

@@ -5,11 +5,8 @@
 
 use relaywood_optim::{Params, Step, distance};
 
+use crate::config::{BOUND_LEEWAY, STEP_SHARE};
 use crate::{Rejection, Seal, Vector};
-
-const STEP_SHARE: f32 = 0.5;
-/// The share of a limit that is aimed for, so that rounding cannot cross it.
-const LEEWAY: f32 = 0.99;
 
 /// Even with the bound lifted, no step is so long that the weights could overflow.
 const LONGEST: f32 = 1e15;
@@ -28,12 +25,12 @@ pub(crate) fn bounded(
 ) -> Step {
     let norm_bound = norm_bound.min(LONGEST);
     let mut step = if step.is_sane() { step } else { Step::default() };
-    let (reach, limit) = (reach(&step, sum, unit), f64::from(LEEWAY * norm_bound));
+    let (reach, limit) = (reach(&step, sum, unit), f64::from(BOUND_LEEWAY * norm_bound));
     if reach > limit {
         step = step.slowed((limit / reach) as f32);
     }
     for _ in 0..8 {
-        if params.stride(&step, &sum.0, unit) <= LEEWAY * STEP_SHARE * norm_bound {
+        if params.stride(&step, &sum.0, unit) <= BOUND_LEEWAY * STEP_SHARE * norm_bound {
             return step;
         }
         step = step.slowed(0.6);

@@ -6,15 +6,12 @@ use std::sync::Arc;
 use relaywood_optim::Step;
 use serde::{Deserialize, Serialize};
 
+use crate::config::{LEAF_SPANS, MS_PER_LEAF_SPAN};
 use crate::{
     AdminState, Amendment, Certificate, Certificates, Change, Corruption, Digest, Entry, Genesis,
     Keys, Layout, Ledger, Rejection, Roster, Round, RoundParams, Seal, SealedMetadata, Settings,
     Sponsors, StationId, UpdateId,
 };
-
-/// The spans in a partly trusted station's account: so many at first, and then one every ten minutes.
-const LEAF_SPANS: u64 = 256;
-const MS_PER_LEAF_SPAN: u64 = 600_000;
 
 /// Where a fragment stands.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

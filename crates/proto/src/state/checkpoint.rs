@@ -13,17 +13,15 @@ use bytes::Bytes;
 use relaywood_optim::Params;
 use serde::{Deserialize, Serialize};
 
+use crate::config::CHECKPOINTS_IN_FLIGHT;
 use crate::io::effects::Effects;
 use crate::state::replica::{Fragment, Replica};
 use crate::state::seal_log::SealLog;
+use crate::timers::CHECKPOINT_INTERVAL;
 use crate::{
     Chain, Corruption, Digest, File, FragmentId, Genesis, Halt, Layout, Metadata, Micros, Round,
     SECOND, Seal, SealedMetadata, Ticket, encode,
 };
-
-const INTERVAL: Micros = 10 * SECOND;
-/// The most files being written at once, so that a large model is never copied whole.
-const MAX_IN_FLIGHT: usize = 3;
 
 /// The first record of a [`File::Fragment`]. The tensors follow.
 #[derive(Serialize, Deserialize)]
@@ -86,7 +84,7 @@ impl Checkpoints {
     /// `saved` gives the round on disk of each fragment. The first writes are spread by `offset`, so
     /// that stations that share a disk do not all write at once.
     pub fn new(now: Micros, chain: &Chain, saved: &[Option<Round>], offset: u64) -> Checkpoints {
-        let due = now + (offset % INTERVAL as u64) as Micros;
+        let due = now + (offset % CHECKPOINT_INTERVAL as u64) as Micros;
         let fragments = chain.layout().fragment_ids().map(File::Fragment);
         let files = fragments.zip(saved.iter().map(|round| (*round, due)));
         let files = files.chain([(File::Metadata, (Some(chain.round()), due))]).collect();
@@ -136,12 +134,12 @@ impl Checkpoints {
         self.next_at = now + SECOND;
         // Each seal checks the metadata too, but its corruption may be why no seal is taken.
         effects.require(chain.verify());
-        while self.held.len() + self.in_flight.len() < MAX_IN_FLIGHT
+        while self.held.len() + self.in_flight.len() < CHECKPOINTS_IN_FLIGHT
             && let Some(file) = self.stalest_due(now, chain, replica)
             && let Some(round) = round_held(file, chain, replica)
             && let Some(records) = effects.require(contents(file, chain, replica))
         {
-            self.files.entry(file).and_modify(|(_, due)| *due = now + INTERVAL);
+            self.files.entry(file).and_modify(|(_, due)| *due = now + CHECKPOINT_INTERVAL);
             self.held.push((file, round, records));
         }
     }

@@ -6,15 +6,8 @@ use std::sync::Arc;
 use relaywood_optim::{Strip, deal};
 use serde::{Deserialize, Serialize};
 
+use crate::config::{LARGE_MODEL, MAX_FRAGMENT_LEN, NOMINAL_BITS, WORKED_PER_US};
 use crate::{FragmentId, Micros, Round};
-
-const MAX_FRAGMENT_LEN: usize = 1 << 20;
-/// The parameters in the smallest large model.
-const LARGE: usize = 1 << 23;
-/// A slow core codes, adds, hashes and steps this many parameters in a microsecond.
-const WORKED_PER_US: usize = 4;
-/// What one parameter of a sealed sum is assumed to take before any has been measured.
-pub(crate) const NOMINAL_BITS: f32 = 5.0;
 
 /// The model's parameters are one flat list, dealt out to the fragments in strips of whole rows.
 /// Every fragment so gets a share of many layers, and one quantisation step and one clip suit them all.
@@ -78,7 +71,7 @@ impl Layout {
 
     /// Whether memory, and passes over the whole model, are worth saving.
     pub fn is_large(&self) -> bool {
-        self.parameters >= LARGE
+        self.parameters >= LARGE_MODEL
     }
 
     /// How long one round's arithmetic may keep a healthy station from answering. A large model's

@@ -10,16 +10,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use relaywood_optim::Params;
 
+use crate::config::{RECENT_BYTES, RECENT_SWEEPS};
 use crate::state::bound;
 use crate::state::flips::flipped_params;
 use crate::{
     Chain, Corruption, Digest, FragmentId, Layout, Packed, Rejection, Round, Seal, Vector,
 };
-
-/// The least memory given to recent seals. A large model gets a byte for each parameter.
-const RECENT_BYTES: usize = 4 << 20;
-/// A fragment's snapshot is as long as about twenty of its sums, so a long replay is the slow way back.
-const RECENT_SWEEPS: usize = 64;
 
 /// One fragment's state after one of its rounds.
 #[derive(Clone)]

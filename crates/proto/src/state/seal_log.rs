@@ -6,14 +6,11 @@
 
 use bytes::Bytes;
 
+use crate::config::MAX_PENDING_SEAL_BYTES;
 use crate::io::effects::Effects;
 use crate::state::replay::Proposal;
-use crate::{File, Micros, Round, SECOND, Ticket, encode};
-
-/// How long seals may wait for others, to share a sync with them.
-const BATCH_TIME: Micros = SECOND;
-/// A disk that is further behind than this is left to catch up by checkpoints.
-const MAX_PENDING_BYTES: usize = 64 << 20;
+use crate::timers::SEAL_BATCH_TIME;
+use crate::{File, Micros, Round, Ticket, encode};
 
 #[derive(Default)]
 pub(crate) struct SealLog {
@@ -62,7 +59,7 @@ impl SealLog {
 
     pub fn add(&mut self, sealed: &Proposal) {
         let round = sealed.seal.round;
-        if self.awaits_checkpoints || self.pending_bytes > MAX_PENDING_BYTES {
+        if self.awaits_checkpoints || self.pending_bytes > MAX_PENDING_SEAL_BYTES {
             return;
         }
         let unbroken = self.added.filter(|(_, last)| *last + 1 == round);
@@ -82,7 +79,9 @@ impl SealLog {
     ) {
         self.awaits_checkpoints &= checkpointed.is_none();
         let Some((_, last)) = self.added.filter(|_| !self.pending.is_empty()) else { return };
-        if self.writing.is_some() || !prompt && !effects.is_due(now, self.written_at + BATCH_TIME) {
+        if self.writing.is_some()
+            || !prompt && !effects.is_due(now, self.written_at + SEAL_BATCH_TIME)
+        {
             return;
         }
         let records = std::mem::take(&mut self.pending);

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-const MAX_POINTS: usize = 128;
+use crate::config::CURVE_POINTS;
 
 /// `(seconds of training, loss)`, evenly thinned as the run grows.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -15,7 +15,7 @@ impl Curve {
     }
 
     pub(crate) fn push(&mut self, at_s: f32, loss: f32) {
-        let gap_s = at_s / MAX_POINTS as f32;
+        let gap_s = at_s / CURVE_POINTS as f32;
         if self.0.last().is_none_or(|(last_s, _)| at_s > last_s + gap_s) {
             self.0.push((at_s, loss));
             self.thin();
@@ -31,7 +31,7 @@ impl Curve {
 
     /// Drops the points whose neighbours are closest together.
     fn thin(&mut self) {
-        while self.0.len() > MAX_POINTS {
+        while self.0.len() > CURVE_POINTS {
             let span_s = |at: &usize| self.0[at + 1].0 - self.0[at - 1].0;
             let crowded = (1..self.0.len() - 1).min_by(|a, b| span_s(a).total_cmp(&span_s(b)));
             self.0.remove(crowded.expect("a full curve has inner points"));
@@ -40,7 +40,9 @@ impl Curve {
 
     pub(crate) fn is_sane(&self) -> bool {
         let finite = |(at_s, loss): &(f32, f32)| at_s.is_finite() && loss.is_finite();
-        self.0.len() <= MAX_POINTS && self.0.iter().all(finite) && self.0.is_sorted_by_key(|p| p.0)
+        self.0.len() <= CURVE_POINTS
+            && self.0.iter().all(finite)
+            && self.0.is_sorted_by_key(|p| p.0)
     }
 }
 

@@ -25,28 +25,20 @@ pub use self::notes::{
     Condition, Percentiles, Repair, RunSummary, StationMetrics, TelemetryMessage,
 };
 pub use self::status::Status;
+use crate::config::{
+    MAX_SUMMARIES, SCARCE_MBIT, TELEMETRY_BURST_SHARE, TELEMETRY_SHARE, TELEMETRY_TRICKLE_SHARE,
+};
 use crate::io::context::{Context, Place};
 use crate::origin::Origin;
 use crate::relay::Relay;
 use crate::state::follower::Follower;
+use crate::timers::{MIN_TELEMETRY_PERIOD, PING_INTERVAL, SLOW_PING_INTERVAL, WATCH_FOR};
 use crate::tree::Tree;
-use crate::tree::links::{PING_INTERVAL, SLOW_PING_INTERVAL};
 use crate::wire::ids::{micros, seconds};
-use crate::{Chain, Event, Link, MS, Message, Metadata, Micros, Rejection, SECOND, StationId};
+use crate::{Chain, Event, Link, MS, Message, Metadata, Micros, Rejection, StationId};
 
 /// About the size of a station's metrics on the wire.
 const NOTE_BITS: f32 = 160.0;
-/// The share of the leader's link that everyone's notes may take.
-const USUAL_SHARE: f32 = 0.0015;
-/// The share of any link that they may take, on their way to somebody who is looking.
-const BURST_SHARE: f32 = 0.05;
-/// A link slower than this has no room for bursts, and gives a viewer only a trickle.
-const SCARCE_MBIT: f32 = 1.0;
-const TRICKLE_SHARE: f32 = 0.002;
-const MIN_PERIOD: Micros = SECOND;
-/// How long notes keep coming after somebody last looked.
-const WATCH_FOR: Micros = 10 * SECOND;
-const MAX_SUMMARIES: usize = 180;
 
 pub(crate) fn millis(span: Micros) -> u32 {
     (span / MS).clamp(0, u32::MAX.into()) as u32
@@ -56,15 +48,18 @@ pub(crate) fn millis(span: Micros) -> u32 {
 /// since it may lead, and of any other link, since somebody there may look.
 pub(crate) fn period(Metadata { roster, council, .. }: &Metadata) -> Micros {
     // A calm leaf pings, and so gets a batch, only every fourth ping interval.
-    let share = |id| if council.contains(&id) { USUAL_SHARE } else { BURST_SHARE / 8.0 };
+    let share =
+        |id| if council.contains(&id) { TELEMETRY_SHARE } else { TELEMETRY_BURST_SHARE / 8.0 };
     let rooms_mbit = roster.iter().map(|(id, station)| share(id) * station.link_mbit);
     let all_mbit = roster.0.len() as f32 * NOTE_BITS / 1e6;
-    micros((all_mbit / rooms_mbit.fold(f32::INFINITY, f32::min)).min(600.0)).max(MIN_PERIOD)
+    micros((all_mbit / rooms_mbit.fold(f32::INFINITY, f32::min)).min(600.0))
+        .max(MIN_TELEMETRY_PERIOD)
 }
 
 /// How many notes may leave with one ping or heartbeat.
 pub(crate) fn batch(link_mbit: f32) -> usize {
-    ((BURST_SHARE * link_mbit * 1e6 * seconds(PING_INTERVAL) / NOTE_BITS) as usize).clamp(4, 1000)
+    ((TELEMETRY_BURST_SHARE * link_mbit * 1e6 * seconds(PING_INTERVAL) / NOTE_BITS) as usize)
+        .clamp(4, 1000)
 }
 
 /// What one child has asked for, and has been sent.
@@ -90,7 +85,7 @@ impl Subscription {
         }
         let notes = batch(link_mbit);
         if link_mbit < SCARCE_MBIT {
-            let gap = (NOTE_BITS / (TRICKLE_SHARE * link_mbit)) as Micros;
+            let gap = (NOTE_BITS / (TELEMETRY_TRICKLE_SHARE * link_mbit)) as Micros;
             // A batch leaves only with a heartbeat. The time spent waiting for one is made up for.
             let due_at = self.next_batch_at.max(now - SLOW_PING_INTERVAL);
             self.next_batch_at = due_at + notes as Micros * gap.min(max_gap);

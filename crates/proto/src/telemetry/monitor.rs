@@ -4,8 +4,8 @@ use super::{Telemetry, millis};
 use crate::io::context::Context;
 use crate::origin::weighing::Pace;
 use crate::state::follower::Follower;
+use crate::timers::PING_INTERVAL;
 use crate::tree::Tree;
-use crate::tree::links::PING_INTERVAL;
 use crate::{Condition, Curve, Micros, Repair, RunSummary, SECOND, StationId, StationMetrics};
 
 /// What telemetry says of one station.

@@ -1,9 +1,7 @@
 //! Exponential back-off: the one way in which a station keeps away from something for a while.
 
-use crate::{Micros, SECOND};
-
-/// Trouble that comes this long after a wait has ended is taken to be new, and not the old recurring.
-const FORGET_AFTER: Micros = 60 * SECOND;
+use crate::Micros;
+use crate::timers::FORGET_AFTER;
 
 /// A wait that doubles each time that its cause recurs, up to a limit.
 #[derive(Clone, Copy, Debug)]
@@ -62,6 +60,7 @@ impl Backoff {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::SECOND;
 
     /// How long is left to wait after trouble at each of these times, all in seconds.
     fn waits<const N: usize>(mut backoff: Backoff, troubles_s: [i64; N]) -> [i64; N] {

@@ -5,15 +5,9 @@
 
 use crate::state::replay::Route;
 use crate::timers::backoff::Backoff;
+use crate::timers::{AFTER_CONGESTION, CARRY_ON, SEAL_JITTER};
 use crate::tree::link_gauge::LinkGauge;
-use crate::{Layout, MS, Micros, SECOND};
-
-/// A seal that comes this late may only have met a busy processor.
-const NOISE: Micros = 50 * MS;
-/// How long a choked relay takes no children.
-const BACKOFF: Backoff = Backoff::new(15 * SECOND, 240 * SECOND);
-/// How long a station goes on relaying and leading once it knows that others' links are no better.
-const CARRY_ON: Backoff = Backoff::fixed(60 * SECOND);
+use crate::{Layout, MS, Micros};
 
 pub(crate) struct Congestion {
     /// Where the links set the pace, queues are usual and fast links are few. A relay that rested would
@@ -38,7 +32,7 @@ impl Congestion {
             jumps: (0, 0),
             seems_slow: false,
             choked_since: None,
-            backing_off: BACKOFF,
+            backing_off: AFTER_CONGESTION,
             carrying_on: CARRY_ON,
         }
     }
@@ -54,7 +48,7 @@ impl Congestion {
         let time = self.gauge.seal_time();
         let falls_behind = self.gauge.is_queueing() && time > period;
         // Longer rounds hide the trouble, but a station with such a link should take on no children.
-        let is_slow = childless && time > (2 * planned).max(period / 4).max(NOISE);
+        let is_slow = childless && time > (2 * planned).max(period / 4).max(SEAL_JITTER);
         self.seems_slow = falls_behind || is_slow;
         // Entries may be slow because the leader's link is, and then the members must stay fit to lead.
         if self.seems_slow && (route == Route::Tree || self.is_backing_off(now)) {

@@ -7,9 +7,8 @@
 use std::collections::VecDeque;
 
 use crate::Micros;
+use crate::config::TIMED_SEALS;
 use crate::timers::recent::Recent;
-
-const SEALS: usize = 4;
 
 #[derive(Default)]
 pub(crate) struct LinkGauge {
@@ -35,7 +34,7 @@ impl LinkGauge {
         let at_the_link = sent_at + delay;
         let began = self.arrived_at.replace(now).map_or(at_the_link, |free| free.max(at_the_link));
         self.queueing = began > at_the_link;
-        if self.times.len() == SEALS {
+        if self.times.len() == TIMED_SEALS {
             self.times.pop_front();
         }
         self.times.push_back((now - began).max(0));

@@ -5,28 +5,13 @@ use std::collections::{BTreeMap, VecDeque};
 use crate::io::effects::Effects;
 use crate::timers::backoff::Backoff;
 use crate::timers::recent::Recent;
-use crate::{
-    EdgeId, Heartbeat, Link, MS, Message, Micros, Output, Ping, Report, Round, SECOND, StationId,
+use crate::timers::{
+    MAX_PING_INTERVAL, MAX_PING_SLACK, PING_SLACK, PING_SLACK_DECAY, REDIAL, SILENT_LINK_TIMEOUT,
+    UNWANTED_LINK_TIMEOUT,
 };
-
-/// The time between a relay's pings to its parent, and between anyone's when something is amiss.
-pub(crate) const PING_INTERVAL: Micros = 100 * MS;
-/// The time between a leaf's pings while seals come on time, which shows well enough that the parent
-/// lives. A relay pings its fallback as often, and a leaf less often still.
-pub(crate) const SLOW_PING_INTERVAL: Micros = 4 * PING_INTERVAL;
-/// How much later than usual an answer must be to count as silence. Being wrong costs little: a
-/// station leaves its parent only for another that has answered meanwhile.
-const SLACK: Micros = 80 * MS;
-const MAX_SLACK: Micros = SECOND;
-/// How long extra slack takes to wear off.
-const CALMING: Micros = 90 * SECOND;
-/// A connection that nobody has wanted for this long is closed.
-const LINGER: Micros = 3 * SECOND;
-/// A connection that has been silent this long is dialled afresh, rather than left to TCP's back-off.
-const GIVE_UP: Micros = 3 * SECOND;
-const MAX_GAP: Micros = 2 * SECOND;
-/// The wait before dialling again.
-const REDIAL: Backoff = Backoff::new(25 * MS, 800 * MS);
+use crate::{
+    EdgeId, Heartbeat, Link, Message, Micros, Output, Ping, Report, Round, SECOND, StationId,
+};
 
 /// A peer's latest heartbeat.
 #[derive(Clone, Debug)]
@@ -99,7 +84,7 @@ impl Links {
             round_trips: Recent::default(),
             best: None,
             patience: SECOND,
-            slack: (SLACK, now - SECOND),
+            slack: (PING_SLACK, now - SECOND),
             answer: None,
         });
         peer.ping_interval = if peer.wanted_at == now {
@@ -130,7 +115,7 @@ impl Links {
         mut as_child: Option<(StationId, (EdgeId, Box<Report>))>,
     ) {
         self.peers.retain(|id, peer| {
-            let wanted = now - peer.wanted_at < LINGER;
+            let wanted = now - peer.wanted_at < UNWANTED_LINK_TIMEOUT;
             if !wanted && peer.state != State::Closed {
                 effects.hang_up(Link::Out(*id));
             }
@@ -198,7 +183,7 @@ impl Links {
         let prompt = heartbeat
             .echo
             .zip(best)
-            .is_none_or(|(echo, best)| now - echo < best * 5 / 4 + SLACK / 2);
+            .is_none_or(|(echo, best)| now - echo < best * 5 / 4 + PING_SLACK / 2);
         if let Some(echo) = heartbeat.echo.filter(|echo| peer.unanswered.contains(echo)) {
             peer.unanswered.retain(|sent_at| *sent_at > echo);
             peer.note_round_trip(now, now - echo);
@@ -228,7 +213,7 @@ impl Links {
     pub fn overdue_at(&self, id: StationId) -> Option<(Micros, Micros)> {
         let peer = self.peers.get(&id)?;
         let silent_at = peer.unanswered.front()? + peer.patience + self.busy_time;
-        Some((silent_at - SLACK / 2, silent_at))
+        Some((silent_at - PING_SLACK / 2, silent_at))
     }
 
     pub fn is_silent(&self, now: Micros, id: StationId) -> bool {
@@ -256,9 +241,10 @@ impl Peer {
         // An answer that was nearly taken for silence doubles the slack, which then wears off slowly.
         // Otherwise a crowded machine would set off move after move, and each would crowd it more.
         let (peak, raised_at) = self.slack;
-        let mut slack = (peak - peak * (now - raised_at).min(CALMING) / CALMING).max(SLACK);
+        let mut slack = (peak - peak * (now - raised_at).min(PING_SLACK_DECAY) / PING_SLACK_DECAY)
+            .max(PING_SLACK);
         if round_trip - usual > slack / 2 && now - raised_at > SECOND {
-            slack = (2 * slack).min(3 * (round_trip - usual)).clamp(slack, MAX_SLACK);
+            slack = (2 * slack).min(3 * (round_trip - usual)).clamp(slack, MAX_PING_SLACK);
             self.slack = (slack, now);
         }
         self.patience = worst + slack.max(worst - usual).max(usual / 2);
@@ -274,7 +260,7 @@ impl Peer {
 
     fn give_up_at(&self) -> Option<Micros> {
         // Each failure allows longer, in case the path is merely slower than anything seen so far.
-        let allowed = GIVE_UP * Micros::from(1 + self.failures.min(6) / 2);
+        let allowed = SILENT_LINK_TIMEOUT * Micros::from(1 + self.failures.min(6) / 2);
         match self.state {
             State::Closed => None,
             State::Dialling { since } => Some(since + allowed),
@@ -292,7 +278,7 @@ impl Peer {
         let waited =
             self.unanswered.front().zip(self.pinged_at).map_or(0, |(oldest, last)| last - oldest);
         let overdue = waited - self.best.unwrap_or(0);
-        self.ping_interval.max((2 * self.queueing()).max(overdue).min(MAX_GAP))
+        self.ping_interval.max((2 * self.queueing()).max(overdue).min(MAX_PING_INTERVAL))
     }
 
     fn ping_is_due(&self, now: Micros) -> bool {

@@ -1,12 +1,9 @@
 //! Noticing a parent that answers and brings seals, but under which our offers miss their rounds.
 
+use crate::config::MISSED_OFFERS;
+use crate::timers::MISSING_PER_HOP;
 use crate::wire::ids::micros;
-use crate::{MS, Micros, StationId};
-
-/// A station leaves its parent when this many offers in a row have missed their rounds, and the
-/// stations nearer the centre have had time to deal with it first.
-const MISSES: u32 = 4;
-const MISSING_PER_HOP: Micros = 300 * MS;
+use crate::{Micros, StationId};
 
 #[derive(Default)]
 pub(super) struct Misses {
@@ -30,7 +27,7 @@ impl Misses {
         let hops = hops.max(deepest);
         self.run = Some((count + 1, since, hops));
         let patience = MISSING_PER_HOP * hops as Micros + micros(2.0 * commit_latency_s);
-        let suspect = parent.filter(|_| count >= MISSES && now - since > patience);
+        let suspect = parent.filter(|_| count >= MISSED_OFFERS && now - since > patience);
         self.suspect = suspect.or(self.suspect);
         suspect
     }

@@ -12,10 +12,11 @@ mod rebalancer;
 pub(crate) mod uplink;
 
 use self::congestion::Congestion;
-use self::links::{Links, PING_INTERVAL};
+use self::links::Links;
 use self::misses::Misses;
 use self::rebalancer::Rebalancer;
 use self::uplink::{Move, Situation, Uplink};
+use crate::config::MAX_DEPTH;
 use crate::council::{Council, Members, TreePolicy};
 use crate::guard::Guard;
 use crate::io::context::{Context, Place};
@@ -24,7 +25,7 @@ use crate::origin::outbox::Outcome;
 use crate::relay::{Load, Relay};
 use crate::state::follower::Follower;
 use crate::state::replay::Route;
-use crate::wire::message::MAX_DEPTH;
+use crate::timers::PING_INTERVAL;
 use crate::{
     Amendment, Chain, EdgeId, Heartbeat, Link, Message, Micros, MoveReason, Plan, Report, SECOND,
     Schedule, StationId,

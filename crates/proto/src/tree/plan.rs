@@ -6,14 +6,8 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
-use crate::state::layout::NOMINAL_BITS;
+use crate::config::{FAR_S, NEAR_S, NOMINAL_BITS, SERVE_S};
 use crate::{FragmentId, Layout, Roster, Settings, StationId};
-
-/// The one-way delays assumed within a region and between two. Only their rough sizes matter.
-const NEAR_S: f32 = 0.005;
-const FAR_S: f32 = 0.04;
-/// The processor time assumed for serving one child for one round.
-const SERVE_S: f32 = 0.000_1;
 
 /// A place in a station's list of parents.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

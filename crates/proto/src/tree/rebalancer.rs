@@ -3,12 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::timers::backoff::Backoff;
-use crate::{Amendment, Chain, Micros, Plan, Report, SECOND, StationId};
-
-/// Local repair deals with shorter absences, and the plan stays as it is.
-const DEMOTE_AFTER: Micros = 12 * SECOND;
-/// How long a relay stays demoted. One that answers pings but swallows sums is tried ever more rarely.
-const BENCHED_FOR: Backoff = Backoff::new(90 * SECOND, 720 * SECOND);
+use crate::timers::{DEMOTE_AFTER, DEMOTED_FOR};
+use crate::{Amendment, Chain, Micros, Plan, Report, StationId};
 
 #[derive(Default)]
 pub(crate) struct Rebalancer {
@@ -59,7 +55,7 @@ impl Rebalancer {
     ) -> impl Iterator<Item = StationId> {
         self.backoffs.retain(|_, backoff| !backoff.is_forgotten(now));
         for relay in demoted.difference(&self.demoted) {
-            self.backoffs.entry(*relay).or_insert(BENCHED_FOR).start(now);
+            self.backoffs.entry(*relay).or_insert(DEMOTED_FOR).start(now);
         }
         self.demoted.clone_from(demoted);
         let waits = move |backoff: &Backoff| backoff.is_waiting(now);
@@ -84,6 +80,7 @@ fn sponsorships(tip: &Chain, report: &Report) -> Vec<Amendment> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::SECOND;
 
     #[test]
     fn a_relay_that_fails_again_at_once_is_demoted_for_twice_as_long() {

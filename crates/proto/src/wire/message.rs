@@ -6,16 +6,13 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use strum::EnumDiscriminants;
 
+use crate::config::{MAX_DEPTH, MAX_REPORTED};
 use crate::council::CouncilMessage;
 use crate::{
     Entry, FragmentId, Layout, Metadata, Micros, Packed, Rejection, Round, RoundParams, Row,
     Schedule, Seal, SealedMetadata, StationId, TelemetryMessage,
 };
 
-/// The most relays or leaves that one report names.
-pub(crate) const MAX_REPORTED: usize = 64;
-/// The deepest that a station can be.
-pub(crate) const MAX_DEPTH: usize = 1024;
 /// Clock readings and rounds stay below this, so that no sum of a few of them overflows.
 const MAX_NUMBER: u64 = 1 << 56;
 

@@ -7,10 +7,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{MS, Micros, Round, SECOND};
-
-/// The longest round.
-pub(crate) const MAX_PERIOD: Micros = 600 * SECOND;
+use crate::timers::MAX_PERIOD;
+use crate::{MS, Micros, Round};
 
 /// The times by which a station must pass each round's sum inward.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -12,8 +12,8 @@
 //! a run's operator first gives a command, none of this sends a message.
 
 use super::{Change, Follower};
+use crate::config::MAX_BACKLOG;
 use crate::io::context::{Context, Place};
-use crate::relay::children::MAX_BACKLOG;
 use crate::{
     Chain, Event, Halt, Heartbeat, Link, Message, Rejection, SECOND, Seal, SealedMetadata,
     StationId, UpdateId,

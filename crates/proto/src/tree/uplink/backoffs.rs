@@ -3,11 +3,8 @@
 use std::collections::BTreeMap;
 
 use crate::timers::backoff::Backoff;
-use crate::{Micros, MoveReason, SECOND, StationId};
-
-const AFTER_LEAVING: Backoff = Backoff::new(5 * SECOND, 80 * SECOND);
-/// Lying and swallowing sums are no accidents, so they earn this long at once.
-const AFTER_MISCONDUCT: Micros = 30 * SECOND;
+use crate::timers::{AFTER_LEAVING, AFTER_MISCONDUCT};
+use crate::{Micros, MoveReason, StationId};
 
 #[derive(Clone, Copy)]
 pub(super) struct ParentBackoff {
@@ -52,6 +49,7 @@ impl ParentBackoffs {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::SECOND;
 
     #[test]
     fn a_fault_is_remembered_for_as_long_as_the_station_is_avoided() {

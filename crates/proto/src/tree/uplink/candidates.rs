@@ -1,13 +1,10 @@
 //! The stations to keep connected and to ping, as possible parents.
 
-use super::{DESPERATE, Trouble, Uplink};
+use super::{Trouble, Uplink};
+use crate::config::KEPT_WARM;
+use crate::timers::{URGENT_SEARCH, WIDEN_EVERY};
 use crate::tree::links::{Answer, Links};
-use crate::{Chain, Choice, MS, Micros, SECOND, StationId};
-
-/// How many choices are kept connected while all is well: the planned parent and one fallback.
-const KEPT_WARM: usize = 2;
-/// In an urgent search, one more choice is dialled this often.
-const WIDEN_EVERY: Micros = 120 * MS;
+use crate::{Chain, Choice, Micros, SECOND, StationId};
 
 #[derive(Clone, Copy)]
 pub(super) struct Candidate {
@@ -53,7 +50,7 @@ impl Uplink {
             match *choice {
                 // A station that we had to leave is no fallback, and its link may be glad of the quiet.
                 Choice::Station(id)
-                    if self.backoffs.get(now, id).is_some() && searched < DESPERATE => {}
+                    if self.backoffs.get(now, id).is_some() && searched < URGENT_SEARCH => {}
                 Choice::Station(id) => {
                     candidates.push(Candidate::planned(id));
                     width += usize::from(self.edges > 0 && links.has_failed(id));
@@ -64,10 +61,10 @@ impl Uplink {
         if asks_council {
             self.add_council(now, &chain.metadata().council, links, &mut candidates);
         }
-        if searched > 3 * DESPERATE && (urgent || searched > 10 * DESPERATE) {
+        if searched > 3 * URGENT_SEARCH && (urgent || searched > 10 * URGENT_SEARCH) {
             // The council that we know of may be long gone. Try the whole roster, a few at a time.
             let roster = chain.roster();
-            let turn = (searched / (3 * DESPERATE)) as usize * 2 + self.me.index();
+            let turn = (searched / (3 * URGENT_SEARCH)) as usize * 2 + self.me.index();
             let strangers = (turn..turn + 2).map(|i| StationId((i % roster.0.len()) as u32));
             candidates
                 .extend(strangers.filter(|id| roster.may_relay(*id)).map(Candidate::last_resort));
@@ -94,7 +91,7 @@ impl Uplink {
         // Only the stations near the centre keep in touch with every member. The others try the
         // last leader that they heard of, and the rest in turn.
         let central = self.choices.len() <= KEPT_WARM + 1;
-        let turn = self.me.index() + (self.searched(now) / DESPERATE) as usize;
+        let turn = self.me.index() + (self.searched(now) / URGENT_SEARCH) as usize;
         let asked = council.iter().cycle().skip(turn % council.len().max(1));
         let asked = asked.take(if central { council.len() } else { 1 });
         let rumoured = council.iter().filter(|id| !central && links.leader() == Some(**id));

@@ -5,12 +5,9 @@
 
 use std::cmp::Reverse;
 
-use super::DESPERATE;
-use crate::tree::links::PING_INTERVAL;
+use crate::config::CLEAR_LEAD;
+use crate::timers::{PING_INTERVAL, URGENT_SEARCH};
 use crate::{Micros, MoveReason};
-
-/// Seals reach some stations a moment before others, so a smaller lead than this shows nothing.
-pub(super) const CLEAR_LEAD: i64 = 2;
 
 /// How things stand with the present parent.
 #[derive(Clone, Copy, Debug)]
@@ -94,9 +91,9 @@ impl CandidateStatus {
             false
         } else if self.past == Past::Faulty {
             // It is better than no parent, once the last resorts have had time to answer.
-            is_orphan && searched_for(DESPERATE + 3 * PING_INTERVAL)
+            is_orphan && searched_for(URGENT_SEARCH + 3 * PING_INTERVAL)
         } else if is_stopgap || self.past == Past::Left || self.late && !is_orphan {
-            searched_for(DESPERATE)
+            searched_for(URGENT_SEARCH)
         } else {
             self.is_sound() || parent.searched.is_some()
         }

@@ -1,12 +1,11 @@
 //! What the pings and the metadata says of the parent and the candidates, in the round parameters that `choosing` takes.
 
-use super::choosing::{CLEAR_LEAD, CandidateStatus, ParentStatus, Past};
-use super::{Candidate, DESPERATE, Parent, Situation, Trouble, Uplink};
+use super::choosing::{CandidateStatus, ParentStatus, Past};
+use super::{Candidate, Parent, Situation, Trouble, Uplink};
+use crate::config::CLEAR_LEAD;
+use crate::timers::{LEAF_STAYS, URGENT_SEARCH};
 use crate::tree::links::{Answer, Links};
 use crate::{MS, Micros, MoveReason, SECOND};
-
-/// How long a partly trusted station stays with a fallback before it goes back to a better place.
-const LEAF_STAYS: Micros = 60 * SECOND;
 
 impl Uplink {
     /// How things stand with the parent. None if it is too soon to say.
@@ -19,7 +18,7 @@ impl Uplink {
         links: &Links,
     ) -> Option<ParentStatus> {
         let doubts_own_link =
-            self.searched(now) < DESPERATE && self.after_silent_parent.is_waiting(now);
+            self.searched(now) < URGENT_SEARCH && self.after_silent_parent.is_waiting(now);
         let (failed, margin) = match trouble {
             Some(Trouble::Late) => return None,
             Some(Trouble::Silent) if doubts_own_link => return None,
@@ -90,7 +89,7 @@ impl Uplink {
             Some((0, MoveReason::Behind))
         } else if !self.donors.is_empty() {
             Some((1, MoveReason::LostSeals))
-        } else if self.searched(now) < DESPERATE / 2
+        } else if self.searched(now) < URGENT_SEARCH / 2
             && self.parents_answer(links).is_some_and(is_starved)
         {
             // A parent that lacks the seals too is about to move, and we might pick the one that it left.

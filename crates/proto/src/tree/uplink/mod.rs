@@ -11,30 +11,23 @@
 //! | `judging` | what do their answers say, and how good must one be? |
 //! | `choosing` | which of them, if any, is better than the parent? |
 //! | `backoffs` | which stations did we have to leave lately? |
-//! | `reason` | why did we move? |
 
 mod backoffs;
 mod candidates;
 mod choosing;
 mod judging;
-mod reason;
 mod trouble;
 
 use self::backoffs::ParentBackoffs;
 use self::candidates::Candidate;
-pub use self::reason::MoveReason;
 use self::trouble::{Trouble, edge_ended};
 use crate::io::effects::Effects;
 use crate::timers::backoff::Backoff;
-use crate::tree::links::{Answer, Links, PING_INTERVAL, SLOW_PING_INTERVAL};
-use crate::{Chain, Choice, EdgeId, MS, Micros, SECOND, StationId};
-
-/// After searching for this long, a station takes parents that it would otherwise pass over.
-const DESPERATE: Micros = SECOND;
-/// If the next parent is slow too, the slow link is likely our own, and each further move waits longer.
-const AFTER_SLOW_PARENT: Backoff = Backoff::new(2 * SECOND, 64 * SECOND);
-/// If the next parent falls silent this soon, the silence is likely our own link's too.
-const AFTER_SILENT_PARENT: Backoff = Backoff::fixed(3 * SECOND);
+use crate::timers::{
+    AFTER_SILENT_PARENT, AFTER_SLOW_PARENT, PING_INTERVAL, SLOW_PING_INTERVAL, URGENT_SEARCH,
+};
+use crate::tree::links::{Answer, Links};
+use crate::{Chain, Choice, EdgeId, MS, Micros, MoveReason, SECOND, StationId};
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Parent {
@@ -197,7 +190,7 @@ impl Uplink {
         situation: &Situation,
     ) -> Micros {
         let is_pressing = self.searching_since.is_some_and(|since| {
-            now - since < 2 * DESPERATE || !situation.quiet && trouble != Some(Trouble::Stalled)
+            now - since < 2 * URGENT_SEARCH || !situation.quiet && trouble != Some(Trouble::Stalled)
         });
         match (is_pressing, situation.quiet) {
             (true, _) => PING_INTERVAL,
@@ -221,6 +214,7 @@ fn parent_ping_interval(
         return PING_INTERVAL;
     }
     let seal_due_at = situation.progress_at + situation.period * 9 / 8 + 10 * MS;
-    let seal_just_missed = effects.is_due(now, seal_due_at) && now < seal_due_at + 2 * DESPERATE;
+    let seal_just_missed =
+        effects.is_due(now, seal_due_at) && now < seal_due_at + 2 * URGENT_SEARCH;
     if seal_just_missed { PING_INTERVAL } else { SLOW_PING_INTERVAL }
 }

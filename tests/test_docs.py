@@ -4,6 +4,7 @@ import re
 from pathlib import Path
 
 ROOT = Path(__file__).parent.parent
+PROTO = ROOT / "crates/proto/src"
 PAGES = [*ROOT.glob("*.md"), *ROOT.glob("docs/*.md"), *ROOT.glob("journal/*.md")]
 
 
@@ -34,3 +35,13 @@ def test_the_glossary_stays_short_and_defines_each_word_once():
         r"^\| \*\*(.+?)\*\* \|", prose(ROOT / "docs/glossary.md"), flags=re.MULTILINE
     )
     assert 0 < len(set(words)) == len(words) <= 35
+
+
+def test_the_architecture_page_names_only_files_and_functions_that_exist():
+    page = prose(ROOT / "docs/architecture.md")
+    paths = re.findall(r"`([\w/]+(?:/|\.rs|\.py))`", page)
+    assert paths
+    assert not [p for p in paths if not (ROOT / p).exists() and not (PROTO / p).exists()]
+    sources = [path.read_text() for path in ROOT.glob("crates/*/src/**/*.rs")]
+    for owner, method in re.findall(r"`([A-Z]\w+)::([a-z_]+)`", page):
+        assert any(f"impl {owner} " in s and f"fn {method}(" in s for s in sources), (owner, method)

@@ -68,9 +68,10 @@ impl Disk {
             (newest, awaited) = (newest.max(round), awaited.min(layout.next_round(id, round)));
         }
         let mut reached = records(File::Metadata).next();
-        let mut logs = File::SEALS;
-        logs.sort_by_key(|file| records(*file).last().map(round_of));
-        for record in logs.into_iter().flat_map(records) {
+        // After a restart, a file may go back to rounds that it or the other has passed.
+        let mut logged: Vec<_> = File::SEALS.into_iter().flat_map(records).collect();
+        logged.sort_by_cached_key(|record| round_of(record));
+        for record in logged {
             if round_of(record) == awaited {
                 (reached, awaited) = (Some(record), awaited + 1);
             }

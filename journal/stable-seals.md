@@ -37,12 +37,37 @@ seconds cost no accuracy, and receipts now wait. Delivery is still timed to the 
   whatever the rounds, and the loser is told.
 - **That any round on most disks is stable.** It is the mistake of Figure 8 in the Raft paper. We found it by reading, and no seed had.
 
-## What it leads to, and what is left
+## The promise
 
-Asking most trusted stations, and starting a log from the newest seal among them, is the first phase of Paxos without its
-promise. For stations to found a council by themselves, a voucher must also write down that it will count towards no
-earlier term. Until it does, two gaps remain. Vouchers that receive the abandoned seals just after vouching can leave
-neither branch with a majority, and then nothing becomes stable. And a council that forgets twice can reuse a term.
+Asking most trusted stations, and starting a log from the newest seal among them, is the first phase of Paxos. We first left out
+its promise, and the simulator showed both things that it is for. Stations that vouched and then received the abandoned seals could not
+know that those would never become stable, so a run could stay split between two histories (upheavals 72000005 and 73001091).
+And a council that forgot twice used a term twice, so that two histories looked like one.
+
+A station that vouches now writes down the council's term. Three details took some thought:
+
+- **A station that has a leader promises nothing.** Otherwise one old disk, which remembers a council that has since changed,
+  could have every station desert the real one.
+- **The term must be chosen after a quorum has answered.** Members ask at the same time, so each must accept a promise that
+  was made to another. A promise therefore cannot show that its term is new, and only reading them all first can.
+- **A station does not give up its seals at once**, though it now could. It holds no model while it fetches the new one, and
+  if most did that together, a second loss of the council's disks would leave no copy.
+
+## Small runs
+
+At first the guarantee needed four times as many trusted stations as seats. To close that gap, a stable seal and those that vouch must share a
+station outside the council, and either side can pay for it. If only those that vouch pay, a run of up to 15 cannot restart with one
+station down, and there is still no guarantee where the council is a majority. If each takes half, a run of 16 gives no receipts once five have died,
+since the council refills its seats and the dead collect outside it. Receipts are needed every second and restarts seldom, so a
+stable seal takes a third of those outside, and vouching takes the rest and one more. These figures are by counting, not by experiment.
+
+We expected that to shrink the share of seeds that the simulator excuses. It hardly did: 90 of 2,000 ordinary seeds before and 91 after, and 13.5% and
+12.5% of upheavals. In 240 of 246 such runs, no station that may relay had a copy of the seal left, and no rule can help that.
+
+## What is left
+
+A member whose term is raised by another's question may be elected in it without asking for itself. That is safe while there is one
+council. Two councils with no member in common, of which one is a memory of old disks, are kept apart by the promises only if that question was answered.
 
 The rules by which a member earns its vote back all stay. They are why no seal at all is abandoned when only one disk is
 lost, and they are the only protection in a run whose trusted stations all sit on the council.

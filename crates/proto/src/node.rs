@@ -91,7 +91,7 @@ impl Node {
         let mut cx = Context::new(genesis, me, keys, seed, now);
         let (saved, logged_seals) = Saved::read(&mut cx, read);
         let origin = Origin::open(&mut cx, &saved.chain, &read(File::Outbox));
-        let consensus = Consensus::open(&mut cx, &read(File::Council), origin.is_first_start());
+        let consensus = Consensus::open(&mut cx, read, origin.is_first_start());
         let mut node = Node {
             origin,
             consensus,
@@ -424,7 +424,7 @@ impl Node {
         }
         // If most members stop hearing a leader that they have caught out, they elect another.
         if !(message.claims_the_lead() && guard.has_caught(cx, peer)) {
-            consensus.handle_message(cx, follower, peer, message);
+            consensus.handle_message(cx, follower, tree.path(cx).1, peer, message);
         }
     }
 }
@@ -659,7 +659,8 @@ impl Node {
     }
 
     fn refresh_row(&mut self) {
-        let row = Row::own(&self.cx, &self.follower, &self.origin, self.tree.queueing());
+        let row =
+            Row::own(&self.cx, &self.follower, &self.origin, &self.consensus, self.tree.queueing());
         self.table.keep_own(self.cx.now, row);
     }
 

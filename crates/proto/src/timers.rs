@@ -60,6 +60,8 @@ pub(crate) const SCRUB_EVERY: Micros = 250 * MS;
 pub(crate) const WITNESS_WAIT: Micros = 3 * SECOND / 2;
 /// How long a station that claims newer seals has to produce them, if enough others vouch without it.
 pub(crate) const CLAIM_PATIENCE: Micros = 20 * SECOND;
+/// How long a station keeps abandoned seals while the history that replaced them is not stable.
+pub(crate) const SPLIT_PATIENCE: Micros = 5 * SECOND;
 /// How long a member may be away before it is replaced. Most restarts take less.
 pub(crate) const MEMBER_TIMEOUT: Micros = 25 * SECOND;
 /// The same, when several are away at once and the majority is wearing thin.

@@ -37,6 +37,7 @@ pub(crate) struct Branches {
 
 /// How things stood just after a disk was lost.
 struct Loss {
+    station: StationId,
     round: Round,
     council: Vec<StationId>,
     held: BTreeMap<StationId, Round>,
@@ -66,10 +67,11 @@ impl Record {
         node.chain().head().is_some_and(|head| !self.includes(head))
     }
 
-    pub(crate) fn note_loss(&mut self) {
+    pub(crate) fn note_loss(&mut self, station: StationId) {
         let stored = self.branches.stored.iter().filter(|(_, seal)| self.includes(seal));
         let held = stored.map(|(id, seal)| (*id, seal.round)).collect();
         self.branches.losses.push(Loss {
+            station,
             round: self.round(),
             council: self.council.clone(),
             held,
@@ -118,10 +120,22 @@ impl Record {
         if self.branches.is_unjudged || self.branches.stable < first {
             return Ok(());
         }
-        if self.was_lost(first) {
+        if !self.has_lost_only_the_councils_disks() && self.was_lost(first) {
             return Err(Violation::new(BEYOND_PROMISES, format!("round {first}")));
         }
         fork(format!("round {first} was stable, and has been sealed again"))
+    }
+
+    /// The case that is promised outright: the founders have kept their seats, two stations or more may
+    /// relay besides them, and only the founders' disks have been lost, after the run's start.
+    fn has_lost_only_the_councils_disks(&self) -> bool {
+        let Branches { losses, pristine, .. } = &self.branches;
+        let is_seated = |id: &StationId| self.founders.contains(id);
+        let is_the_councils =
+            |loss: &Loss| is_seated(&loss.station) && self.have_sat.iter().all(is_seated);
+        self.relays.as_ref().is_some_and(|relays| relays.len() >= self.founders.len() + 2)
+            && 2 * pristine.len() <= self.founders.len()
+            && losses.iter().all(is_the_councils)
     }
 
     /// Whether the stations whose disks lacked `round` could ever have vouched by themselves, by the rule
@@ -134,7 +148,7 @@ impl Record {
             let lacking: Vec<_> = relays.iter().filter(lacks).collect();
             let do_without = |council: &[StationId]| {
                 let others = relays.iter().filter(|id| !council.contains(id)).count();
-                let needed = relays.len().div_ceil(2).min(2 * others / 3).max(others.min(1));
+                let needed = relays.len().div_ceil(2).min(2 * others / 3 + 1).min(others);
                 lacking.iter().filter(|id| !council.contains(id)).count() >= needed
             };
             // An old disk remembers an old council.

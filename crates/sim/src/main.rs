@@ -8,7 +8,7 @@ use std::time::Instant;
 
 use clap::{Args, Parser, Subcommand};
 use relaywood_proto::SECOND;
-use relaywood_sim::{Draw, Scenario, Violation, World, digests, soak, sweep};
+use relaywood_sim::{Draw, Scenario, Tally, Violation, World, digests, soak, sweep};
 
 // A seventh of a run's time went to the system's allocator.
 #[global_allocator]
@@ -138,7 +138,12 @@ fn run(draw: Draw, seeds: &Seeds, max_failures: usize) -> Vec<Violation> {
     let stalls = violations.iter().filter(|violation| violation.is_stall()).count();
     let (wrong, took) = (violations.len() - stalls, began.elapsed());
     println!("{tally:?}");
-    println!("{} passed, {wrong} gave wrong answers, {stalls} stalled, in {took:.0?}", tally.runs);
+    let Tally { runs, waited, beyond_promises: excused, .. } = tally;
+    println!(
+        "{waited} waited for an operator, and {excused} were excused for losing too many disks"
+    );
+    let passed = runs - waited - excused;
+    println!("{passed} passed, {wrong} gave wrong answers, {stalls} stalled, in {took:.0?}");
     violations
 }
 

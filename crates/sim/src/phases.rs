@@ -22,7 +22,10 @@ impl World {
             Err(end) if end.promise == BEYOND_PROMISES => {
                 Ok(Tally { beyond_promises: 1, ..self.record.tally() })
             }
-            Err(end) if end.promise == "progress" && self.must_wait() => {
+            Err(end)
+                if end.promise == "progress"
+                    && (self.must_wait() || self.has_lost_stable_model()) =>
+            {
                 Ok(Tally { waited: 1, ..self.record.tally() })
             }
             result => result,
@@ -44,6 +47,17 @@ impl World {
             admin.map(|admin| (admin.epoch(), admin.commands())).max()
         };
         self.record.branches.may_abandon && is_alone || most_commands(true) > most_commands(false)
+    }
+
+    /// Whether the council is down because no station that may relay has a model as new as the stable
+    /// round. To go on would undo receipts, and only the operator may do that.
+    fn has_lost_stable_model(&self) -> bool {
+        let lacks_it = |(id, node): (StationId, &Node)| {
+            let status = node.status();
+            let holds = status.model_round >= self.record.branches.stable;
+            !(status.leading || holds && node.chain().roster().may_relay(id))
+        };
+        self.record.branches.may_abandon && self.nodes().all(lacks_it)
     }
 
     fn run_phases(&mut self) -> Result<Tally, Violation> {

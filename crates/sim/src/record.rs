@@ -59,7 +59,7 @@ pub struct Record {
     /// The stations that may relay, until the operator changes the roster.
     pub(crate) relays: Option<Vec<StationId>>,
     pub(crate) branches: Branches,
-    have_sat: BTreeSet<StationId>,
+    pub(crate) have_sat: BTreeSet<StationId>,
     /// The fragments that bits have flipped in, each with its station and its round at the time.
     flipped: BTreeSet<(StationId, FragmentId, Round)>,
     tally: Tally,
@@ -185,7 +185,7 @@ impl Record {
             }
             Happening::Stored(None) => drop(self.branches.stored.remove(&station)),
             Happening::DiskLost(since) => {
-                self.note_loss();
+                self.note_loss(station);
                 self.tally.disks_lost += 1;
                 let own = self.updates.values_mut().filter(|a| a.update.id.origin == station);
                 own.filter(|accepted| accepted.at >= *since).for_each(|a| a.destroyed = true);
@@ -289,7 +289,7 @@ pub struct Tally {
     pub refoundings: u64,
     /// Seals that were abandoned before they were stable.
     pub abandoned: u64,
-    /// Runs that ended with the council waiting for an operator, after it had lost too many disks.
+    /// Runs that ended with the council waiting for an operator, after too many disks were lost.
     pub waited: u64,
     /// Runs that were not judged to their end, because they lost most copies of a stable seal.
     pub beyond_promises: u64,

@@ -160,7 +160,7 @@ impl World {
             }
             Action::Sync(id, start, file) if lives(id, start) => {
                 let Some(ticket) = self.hosts[id.index()].disk.sync(file) else { return Ok(()) };
-                if !matches!(file, File::Outbox | File::Council) {
+                if !matches!(file, File::Outbox | File::Council | File::Promise) {
                     self.witness_disk(id)?;
                 }
                 self.give(id, Input::Synced(ticket));

@@ -116,13 +116,91 @@ fn those_updates_outlast_a_restart_of_their_origins() {
 /// Two members of seven miss the restart, and Raft has told them that the abandoned seals are committed.
 #[test]
 fn a_member_gives_up_a_log_that_the_council_has_gone_on_without() {
-    let mut scenario = scenario(vec![
-        fault(14_000, 20_100, 0..9, CUT_OFF),
-        fault(20_100, 21_000, 0..5, crash(Loss::Recent(6_100 * MS))),
-        fault(20_100, 40_000, 5..9, Harm::Pause),
-    ]);
-    scenario.settings.council_size = Some(7);
-    assert!(finish(World::new(scenario)).abandoned > 10);
+    // Disks from before the cut start a new log. Later ones go on with the old log, at the same indices.
+    for (age_ms, least) in [(6_100, 10), (2_000, 4)] {
+        let mut scenario = scenario(vec![
+            fault(14_000, 20_100, 0..9, CUT_OFF),
+            fault(20_100, 21_000, 0..5, crash(Loss::Recent(age_ms * MS))),
+            fault(20_100, 40_000, 5..9, Harm::Pause),
+        ]);
+        scenario.settings.council_size = Some(7);
+        assert!(finish(World::new(scenario)).abandoned > least, "{age_ms}");
+    }
+}
+
+fn small(stations: u32, seats: u32, faults: Vec<Fault>) -> World {
+    let Scenario { settings, calm_at, .. } = scenario(Vec::new());
+    let mut scenario = Scenario { faults, calm_at, reckless: true, ..Scenario::quiet(stations, 1) };
+    (scenario.settings.council_size, scenario.settings.round_ms) = (Some(seats), settings.round_ms);
+    World::new(scenario)
+}
+
+/// The council is a majority of the run by itself.
+#[test]
+fn a_seal_that_only_the_council_has_is_not_stable() {
+    let faults =
+        vec![fault(14_000, 20_100, 0..5, CUT_OFF), fault(20_100, 21_000, 0..5, crash(OLD))];
+    assert!(finish(small(8, 5, faults)).abandoned > 10);
+}
+
+/// Three of the seven others have the seals, and are away when the council restarts.
+#[test]
+fn a_small_run_waits_for_a_station_that_has_its_stable_seals() {
+    let faults = vec![
+        fault(14_000, 20_100, 8..12, CUT_OFF),
+        fault(20_100, 21_000, 0..5, crash(OLD)),
+        fault(20_100, 30_000, 5..8, crash(Loss::Unsynced)),
+    ];
+    assert_eq!(finish(small(12, 5, faults)).abandoned, 0);
+}
+
+fn run_until(world: &mut World, done: impl Fn(&World) -> bool) {
+    while !done(world) {
+        assert!(world.now() < 44 * SECOND, "it never happened");
+        world.run_until(world.now() + MS).unwrap();
+    }
+}
+
+fn term_of_leader(world: &World) -> Option<u64> {
+    let leaders = world.nodes().filter(|(_, node)| node.status().leading);
+    leaders.map(|(_, node)| node.status().term).max()
+}
+
+/// Nine stations hold abandoned seals, and four of those that vouched then die. The other eleven can make
+/// nothing stable by themselves.
+#[test]
+fn stations_that_are_split_between_two_histories_take_the_one_that_was_vouched_for() {
+    let mut world = World::new(scenario(vec![
+        fault(14_000, 20_100, 0..12, CUT_OFF),
+        fault(20_100, 21_000, COUNCIL, crash(OLD)),
+        fault(20_100, 30_000, 3..12, Harm::Pause),
+    ]));
+    world.run_until(20 * SECOND).unwrap();
+    let (old_term, last) = (term_of_leader(&world), world.record().round());
+    run_until(&mut world, |world| term_of_leader(world) > old_term);
+    let now_ms = world.now() / MS;
+    world.inject(fault(now_ms, 45_000, 20..STATIONS, crash(Loss::Unsynced))).unwrap();
+    run_until(&mut world, |world| world.nodes().all(|(_, node)| node.status().stable > last));
+    assert!(finish(world).abandoned > 10);
+}
+
+/// The council forgets the term that it was vouched for. Those that have seen a seal of it are away, and
+/// the rest have restarted since they vouched.
+#[test]
+fn a_term_is_not_used_twice() {
+    let faults = vec![fault(20_100, 21_000, COUNCIL, crash(OLD))];
+    let mut world = World::new(scenario(faults));
+    world.run_until(21 * SECOND).unwrap();
+    run_until(&mut world, |world| term_of_leader(world).is_some());
+    let (now_ms, old_term) = (world.now() / MS, term_of_leader(&world));
+    world.inject(fault(now_ms, now_ms + 2_000, 9..STATIONS, crash(Loss::Unsynced))).unwrap();
+    run_until(&mut world, |world| term_of_leader(world) > old_term);
+    let (now_ms, first) = (world.now() / MS, term_of_leader(&world));
+    world.inject(fault(now_ms, now_ms + 2_000, COUNCIL, crash(OLD))).unwrap();
+    world.inject(fault(now_ms, 40_000, 3..9, Harm::Pause)).unwrap();
+    world.run_until(39 * SECOND).unwrap();
+    assert!(term_of_leader(&world) > first);
+    assert!(finish(world).abandoned > 0);
 }
 
 #[test]

@@ -105,7 +105,7 @@ fn no_file_grows_with_the_length_of_the_run() {
         }
     });
     world.run_until(4 * LAP - 1).unwrap();
-    assert_eq!(largest.borrow().len(), 6);
+    assert_eq!(largest.borrow().len(), 7);
     for (file, laps) in largest.take() {
         assert!(laps[3] <= laps[0] + laps[0] / 4, "{file:?} grows: {laps:?}");
     }

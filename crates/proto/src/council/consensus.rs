@@ -4,21 +4,22 @@ use bytes::Bytes;
 use rand::Rng;
 
 use super::leader::{Briefing, Leader};
-use super::{Circumstances, Council, Outsider, Progress, founding_log};
+use super::{Circumstances, Council, Outsider, Progress, Promise, Testimony, founding_log};
 use crate::council::sealer::Sealer;
 use crate::council::table::Summary;
 use crate::io::context::Context;
 use crate::relay::Relay;
 use crate::state::follower::Follower;
 use crate::{
-    AdminCommand, Chain, CouncilMessage, Event, File, Flip, Micros, Rejection, Round, Schedule,
-    Seal, StationId, Ticket,
+    AdminCommand, Chain, CouncilMessage, Event, File, Flip, Link, Message, Micros, Rejection,
+    Round, Schedule, Seal, StationId, Ticket,
 };
 
 #[derive(Default)]
 pub(crate) struct Consensus {
     seat: Option<Council>,
     outsider: Outsider,
+    promise: Promise,
     leader: Option<Leader>,
     /// Whether the operator has just made this station the founder of an epoch. Only memory holds it, so
     /// that a station that loses its disk later can never found the same epoch again.
@@ -37,18 +38,36 @@ fn take_seat(cx: &mut Context, records: &[Bytes]) -> Council {
     Council::new(cx.now, cx.me, cx.rng.random(), records, &mut cx.effects)
 }
 
-/// How far this station has come, in a form that it could pass on.
-fn progress(follower: &Follower) -> Progress {
-    let term = follower.chain().term();
-    follower.reached().map_or_else(Progress::default, |round| Progress { term, round })
+/// This station claims to have come only as far as it could hand over.
+fn testimony(follower: &Follower, promise: &Promise) -> Testimony {
+    let chain = follower.chain();
+    // A fragment may be of the right round in another history.
+    let is_ours = follower.replica().behind(chain).all(|(_, round)| round.is_some());
+    let reached = follower.reached().filter(|_| is_ours);
+    Testimony {
+        sealed: reached.map(|round| Progress { term: chain.term(), round }).unwrap_or_default(),
+        stable: chain.stable(),
+        promised: promise.durable_term(follower.epoch()),
+    }
 }
 
 /// As a member, or an outsider.
 impl Consensus {
-    /// Takes a seat, if the disk has the `records` of one.
-    pub fn open(cx: &mut Context, records: &[Bytes], first_start: bool) -> Consensus {
+    /// Takes a seat, if the disk has the log of one.
+    pub fn open(
+        cx: &mut Context,
+        read: &mut dyn FnMut(File) -> Vec<Bytes>,
+        first_start: bool,
+    ) -> Consensus {
+        let records = &read(File::Council);
         let seat = (!records.is_empty()).then(|| take_seat(cx, records).newly_founded(first_start));
-        Consensus { seat, ..Consensus::default() }
+        let promise = Promise::open(&read(File::Promise), &mut cx.effects);
+        Consensus { seat, promise, ..Consensus::default() }
+    }
+
+    /// The earliest term that this station's disk still counts towards.
+    pub fn promised(&self, follower: &Follower) -> u64 {
+        self.promise.term(follower.epoch())
     }
 
     pub fn seat(&self) -> Option<&Council> {
@@ -64,20 +83,39 @@ impl Consensus {
         &mut self,
         cx: &mut Context,
         follower: &Follower,
+        has_leader: bool,
         peer: StationId,
         message: CouncilMessage,
     ) {
-        let seated = follower.chain().metadata().council.contains(&peer);
+        // A station that has a leader helps no other council, which may be only an old disk's memory.
+        if let Some(term) = message.asks_for_promise().filter(|_| !has_leader) {
+            self.promise.make(follower.epoch(), term, &mut cx.effects);
+        }
+        // A later history that is no longer than ours would never come to us along the tree.
+        let chain = follower.chain();
+        let is_later =
+            |theirs: Progress| theirs.term > chain.term() && theirs.round <= chain.round();
+        let is_donor = self.seat().is_some_and(|council| council.donors().contains(&peer));
+        if is_donor && message.progress().is_some_and(is_later) {
+            cx.effects.send(Link::Out(peer), Message::WantMetadata);
+        }
+        let seated = chain.metadata().council.contains(&peer);
         match &mut self.seat {
             Some(council) if seated || council.members().any(|member| member == peer) => {
                 council.handle_message(cx.now, peer, message, &mut cx.effects);
             }
-            Some(council) => council.handle_stranger(peer, message, &mut cx.effects),
-            None => self.outsider.answer(peer, &message, progress(follower), &mut cx.effects),
+            Some(council) => council.handle_stranger(cx.now, peer, message, &mut cx.effects),
+            None => self.outsider.answer(
+                peer,
+                &message,
+                testimony(follower, &self.promise),
+                &mut cx.effects,
+            ),
         }
     }
 
     pub fn handle_synced(&mut self, cx: &Context, ticket: Ticket) {
+        self.promise.handle_synced(ticket);
         if let Some(council) = &mut self.seat {
             council.handle_synced(cx.now, ticket);
         }
@@ -132,10 +170,13 @@ impl Consensus {
         relying: &[StationId],
     ) {
         let Some(council) = &mut self.seat else { return };
+        if let Some(term) = council.asks_for_promise() {
+            self.promise.make(follower.epoch(), term, &mut cx.effects);
+        }
         let around = Circumstances {
             seats: &members.seats,
             chain: follower.chain(),
-            progress: progress(follower),
+            testimony: testimony(follower, &self.promise),
             reached: follower.reached().filter(|_| !follower.has_diverged()),
             durable: follower.checkpointed(),
             round_trip: members.round_trip,

@@ -1,6 +1,6 @@
 //! One term as the leader: whether to seal, and what goes in each seal besides the sum.
 
-use super::Council;
+use super::{Council, Quorum};
 use crate::config::MAX_WINDOW;
 use crate::council::sealer::{Desk, Sealer};
 use crate::council::table::{Summary, Table};
@@ -10,7 +10,7 @@ use crate::relay::Relay;
 use crate::state::certificates;
 use crate::state::follower::Follower;
 use crate::timers::DRAIN_WAIT;
-use crate::{AdminCommand, Amendment, Chain, Micros, Report, Round, SECOND, StationId};
+use crate::{AdminCommand, Amendment, Chain, Micros, Report, Round, Row, SECOND, StationId};
 
 /// What the leader asks of whoever shapes the tree. Any answers are safe.
 pub(crate) trait TreePolicy {
@@ -114,6 +114,12 @@ impl Leader {
     ) {
         let (chain, &mut Briefing { report, summary, table, .. }) =
             (follower.chain(), &mut *briefing);
+        let quorum = Quorum::new(chain.roster(), &chain.metadata().council);
+        // So many may have promised a later term that nothing of ours can become stable.
+        let has_left = |row: &Row| row.epoch == follower.epoch() && row.promised > self.term;
+        if !quorum.is_stable(|id| !table.get(id).is_some_and(has_left)) {
+            return council.give_way(cx.now, &mut cx.effects);
+        }
         let mut amendments = self.amendments(cx, council, chain, relay, briefing);
         // This comes after the others, which were worked out for the roster as it was.
         amendments.extend(self.commanded_amendment(cx, chain, table));
@@ -127,7 +133,7 @@ impl Leader {
             summary,
             bottleneck_mbit: briefing.tree.bottleneck_mbit(),
             term: self.term,
-            stable: stable_round(chain, table, self.term, sealer.first_round),
+            stable: stable_round(chain, table, &quorum, self.term, sealer.first_round),
         };
         let held = relay.sums().get(sealer.schedule().round);
         let proposal = sealer.propose(cx.now, &desk, held, amendments);
@@ -213,15 +219,19 @@ impl Leader {
 /// Only a station whose newest seal is of our own term is known to hold the same history as we do.
 /// As in Raft, a round of an earlier term is not counted by itself, since a history of some term in
 /// between could still outrank it. It becomes stable with the `first_round` of ours.
-fn stable_round(chain: &Chain, table: &Table, term: u64, first_round: Round) -> Round {
+fn stable_round(
+    chain: &Chain,
+    table: &Table,
+    quorum: &Quorum,
+    term: u64,
+    first_round: Round,
+) -> Round {
     let epoch = chain.metadata().admin.epoch();
     let durable = |id| {
         let row = table.get(id).filter(|row| (row.epoch, row.term) == (epoch, term));
-        row.map_or(Round(0), |row| row.durable)
+        row.filter(|row| row.promised <= term).map_or(Round(0), |row| row.durable)
     };
-    let mut rounds: Vec<_> = chain.roster().relays().map(durable).collect();
-    rounds.sort_unstable();
-    let most = rounds.get(rounds.len().saturating_sub(1) / 2).copied().unwrap_or_default();
+    let most = quorum.stable_round(durable);
     let is_ours = |round: &Round| *round >= first_round;
     Some(most.min(chain.round())).filter(is_ours).unwrap_or_default()
 }

@@ -10,6 +10,7 @@
 //! | `writes` | nothing is promised before it is on the disk |
 //! | `rejoin` | earning the vote back after a start |
 //! | `witnesses` | what the other stations must say first, if there is no leader |
+//! | `quorum`, `promise` | how many must say it, and what they promise by it |
 //! | `outsider` | what a station with no seat keeps, and answers |
 //! | `leading` | what only a leader does |
 //! | `handover` | when a leader makes way for another |
@@ -26,6 +27,8 @@ mod leading;
 mod log;
 mod outsider;
 pub(crate) mod participation;
+mod promise;
+mod quorum;
 mod raft;
 mod rejoin;
 pub(crate) mod sealer;
@@ -44,11 +47,13 @@ use self::leading::Office;
 use self::log::Log;
 pub(crate) use self::log::founding_log;
 pub(crate) use self::outsider::Outsider;
+pub(crate) use self::promise::Promise;
+pub(crate) use self::quorum::Quorum;
 use self::raft::{Kind, Outgoing, Raft};
 use self::rejoin::{Inquiry, Rejoin};
 pub use self::wire::CouncilMessage;
-pub(crate) use self::wire::Progress;
 use self::wire::{Base, Body, Entry, Purpose, RaftMessage};
+pub(crate) use self::wire::{Progress, Testimony};
 use self::writes::Writes;
 use crate::config::MAX_ENTRIES;
 use crate::io::effects::Effects;
@@ -60,8 +65,8 @@ pub(crate) struct Circumstances<'a> {
     pub seats: &'a [StationId],
     /// The newest seal, and the metadata.
     pub chain: &'a Chain,
-    /// How far the metadata and the model have come.
-    pub progress: Progress,
+    /// What this station can say of the run.
+    pub testimony: Testimony,
     /// The newest round that the metadata and every fragment have reached. The log can take them on.
     pub reached: Option<Round>,
     /// The newest round that checkpoints cover.
@@ -92,8 +97,7 @@ pub(crate) struct Council {
     offered: Option<(StationId, RaftMessage)>,
     /// The last entry that the node has taken.
     delivered: u64,
-    /// How far the node has come.
-    sealed: Progress,
+    testimony: Testimony,
     /// The checkpoint before the latest. The log is kept back to it, for members that are behind.
     retained: (Round, Round),
 }
@@ -134,7 +138,7 @@ impl Council {
             resigned_term: None,
             offered: None,
             delivered,
-            sealed: Progress::default(),
+            testimony: Testimony::default(),
             retained: (round, round),
         }
     }
@@ -236,6 +240,7 @@ impl Council {
                 self.raft.raise_term(barrier.term);
                 self.rejoin = Rejoin::Behind { floor: barrier, admitted: true, since: now };
             }
+            (Body::Superseded { term }, _) => self.handle_superseded(now, term),
             (Body::Resigned { term }, _) => self.handle_resignation(now, from, term),
             // The council has gone on without entries that we know as committed. Raft cannot undo those.
             (Body::Raft(message), Rejoin::Behind { .. } | Rejoin::Done)
@@ -281,7 +286,7 @@ impl Council {
     }
 
     pub fn advance(&mut self, now: Micros, around: &Circumstances, effects: &mut Effects) {
-        self.sealed = around.progress;
+        self.testimony = around.testimony;
         let timeout = self.election_timeout(now, around);
         if self.awaited_checkpoint().is_some_and(|round| Some(round) <= around.durable)
             && !matches!(self.rejoin, Rejoin::Asking(_))

@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 
-use super::wire::{Body, Progress, Standing};
+use super::wire::{Body, Standing, Testimony};
 use super::{Council, CouncilMessage, send};
 use crate::StationId;
 use crate::io::effects::Effects;
@@ -23,11 +23,12 @@ impl Outsider {
         &self,
         from: StationId,
         message: &CouncilMessage,
-        sealed: Progress,
+        testimony: Testimony,
         effects: &mut Effects,
     ) {
         if let Body::Rejoin { nonce, raise_to, .. } = message.0 {
-            let standing = Standing { term: raise_to, led: false, sealed, ..self.standing.clone() };
+            let standing =
+                Standing { term: raise_to, led: false, testimony, ..self.standing.clone() };
             send(from, Body::Standing { nonce, standing }, effects);
         }
     }

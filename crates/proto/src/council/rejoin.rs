@@ -13,8 +13,8 @@
 //! Either way it votes for no log below the floor, and does not stand until its disk has reached it.
 //!
 //! More disks may be old than that allows for, or empty. So with no leader it also waits until most
-//! stations have vouched that they have no seal which those logs lack (see `witnesses`). If some have, it
-//! fetches the model from them, and starts a new log from there, which outranks all the old ones.
+//! stations have vouched that they have no seal which those logs lack (see `witnesses` and `promise`). If
+//! some have, it fetches the model from them, and starts a new log there, which outranks all the old ones.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -27,9 +27,7 @@ use crate::state::seal::TERM_LEAP;
 use crate::timers::{CLAIM_PATIENCE, PING_INTERVAL, WITNESS_WAIT};
 use crate::{File, Micros, Round, StationId};
 
-/// A witness that claims a later term than this is lying.
-const MAX_TERM: u64 = TERM_LEAP << 20;
-
+#[expect(clippy::large_enum_variant, reason = "a member has only one")]
 pub(super) enum Rejoin {
     Asking(Inquiry),
     /// In Raft again, but with a log below the floor.
@@ -47,6 +45,8 @@ pub(super) struct Inquiry {
     raise_to: u64,
     /// When that term was chosen, and how far our metadata had come by then.
     raised: (Micros, Progress),
+    /// Whether it was chosen on the word of so many witnesses that no council can have had it before.
+    is_unused: bool,
     asked_at: Option<Micros>,
     /// When the inquiry began, or last heard of a leader.
     leaderless_since: Micros,
@@ -82,6 +82,7 @@ impl Inquiry {
             nonce,
             raise_to: 0,
             raised: (now, Progress::default()),
+            is_unused: false,
             asked_at: None,
             leaderless_since: now,
             answers: BTreeMap::new(),
@@ -100,7 +101,7 @@ impl Inquiry {
                 self.raise_to = 0;
             }
         }
-        self.witnesses.note(from, standing.sealed);
+        self.witnesses.note(from, standing.testimony);
         self.answers.insert(from, standing);
     }
 
@@ -157,16 +158,20 @@ impl Inquiry {
         let highest = highest.filter(|_| everyone || logs > majority && has_waited);
 
         let is_founding = self.is_founding(majority);
-        self.calling = self.witnesses.unheard(now, self.raise_to > 0 && !is_founding);
+        let asks_all = (self.raise_to > 0 || highest.is_some()) && !is_founding;
+        self.calling = self.witnesses.unheard(now, asks_all, self.raise_to);
         (self.donors, self.taking_up) = (Vec::new(), None);
         let highest = highest?;
         // At a founding, this wait is all that stands for the word of most stations.
         let has_heard_all = self.calling.is_empty()
             || if is_founding { has_waited } else { now - self.raised.0 > WITNESS_WAIT };
-        if self.raise_to == 0 {
-            if has_heard_all {
-                self.raise(now, ours);
-            }
+        let is_informed = !is_founding && self.witnesses.have_answered();
+        if self.raise_to == 0 && (has_heard_all || is_informed) || is_informed && !self.is_unused {
+            self.raise(now, ours, is_informed);
+            return None;
+        } else if self.raise_to > 0 && self.witnesses.promised() > self.raise_to {
+            // Another member has asked for more, and those who promised it count towards nothing less.
+            (self.raise_to, self.asked_at) = (self.witnesses.promised(), None);
             return None;
         } else if !has_heard_all {
             return None;
@@ -178,21 +183,24 @@ impl Inquiry {
         if claimed > in_hand || !is_logged {
             self.donors = self.witnesses.donors(now, claimed);
         }
-        let is_vouched =
-            self.witnesses.vouch_for(in_hand) || is_founding && highest.covers(claimed);
-        if !is_vouched || claimed > in_hand && awaits_claims {
+        let is_vouched = self.witnesses.vouch_for(self.raise_to, in_hand)
+            || is_founding && highest.covers(claimed);
+        // Most disks may have lost a stable seal. Only the operator may give up on it.
+        let lacks_stable =
+            self.witnesses.stable() > if is_logged { highest.logged } else { in_hand.round };
+        if !is_vouched || lacks_stable || claimed > in_hand && awaits_claims {
             return None;
         }
         Some(highest.last.filter(|_| is_logged).map_or(Finding::Forgotten, Finding::Floor))
     }
 
     /// Asks for a term beyond any that we know of. What witnesses said until now may be out of date.
-    fn raise(&mut self, now: Micros, ours: Progress) {
+    fn raise(&mut self, now: Micros, ours: Progress, is_unused: bool) {
         let members = self.answers.values().map(|standing| standing.term);
-        let sealed = self.witnesses.newest(|one| one.term < MAX_TERM).map(|one| one.term);
-        let highest = members.chain(sealed).max().unwrap_or(0);
+        let sealed = self.witnesses.newest(|_| true).map(|one| one.term);
+        let highest = members.chain(sealed).fold(self.witnesses.promised(), u64::max);
         self.raise_to = (highest / TERM_LEAP + 2).saturating_mul(TERM_LEAP);
-        (self.raised, self.asked_at) = ((now, ours), None);
+        (self.raised, self.is_unused, self.asked_at) = ((now, ours), is_unused, None);
         self.witnesses.forget();
     }
 }
@@ -212,7 +220,7 @@ impl Council {
     pub(super) fn standing(&self) -> Standing {
         let (last, led) = (self.raft.last(), self.raft.is_led());
         let voters = (self.log().applied.position, self.log().applied.voters.clone());
-        let (logged, sealed) = (self.log().round_at(last.index), self.sealed);
+        let (logged, testimony) = (self.log().round_at(last.index), self.testimony);
         let (last, proposed) =
             (Some(last).filter(|last| last.index > 0), self.log().proposed_voters());
         Standing {
@@ -223,7 +231,7 @@ impl Council {
             proposed,
             logged,
             is_new: self.is_new,
-            sealed,
+            testimony,
         }
     }
 
@@ -232,6 +240,29 @@ impl Council {
         match &self.rejoin {
             Rejoin::Asking(inquiry) => &inquiry.calling,
             _ => &[],
+        }
+    }
+
+    /// The term that this member is asking the others to promise. It promises the same.
+    pub fn asks_for_promise(&self) -> Option<u64> {
+        match self.rejoin {
+            Rejoin::Asking(Inquiry { raise_to: term @ 1.., .. }) => Some(term),
+            _ => None,
+        }
+    }
+
+    /// On the leader: has the whole council ask the stations again, since they have promised a later term.
+    pub fn give_way(&mut self, now: Micros, effects: &mut Effects) {
+        let term = self.raft.term();
+        self.members().for_each(|member| send(member, Body::Superseded { term }, effects));
+        self.handle_superseded(now, term);
+    }
+
+    pub(super) fn handle_superseded(&mut self, now: Micros, term: u64) {
+        let is_asking = matches!(self.rejoin, Rejoin::Asking(_));
+        if term / TERM_LEAP == self.raft.term() / TERM_LEAP && !is_asking {
+            self.resign();
+            self.ask_again(now);
         }
     }
 
@@ -260,6 +291,7 @@ impl Council {
     /// A station that is no member may be one's witness, or ask us to be its own. It changes no term.
     pub fn handle_stranger(
         &mut self,
+        now: Micros,
         from: StationId,
         message: CouncilMessage,
         effects: &mut Effects,
@@ -271,7 +303,11 @@ impl Council {
             (Body::Standing { nonce, standing }, Rejoin::Asking(inquiry))
                 if nonce == inquiry.nonce =>
             {
-                inquiry.witnesses.note(from, standing.sealed);
+                // Another's log may show that it has been seated since ours ends.
+                match inquiry.latest_voters().contains(&from) {
+                    true => inquiry.note(now, from, standing),
+                    false => inquiry.witnesses.note(from, standing.testimony),
+                }
             }
             _ => {}
         }
@@ -331,7 +367,11 @@ impl Council {
             voters.clear();
         }
         let awaits_claims = self.timer.leaderless_since.is_none_or(|at| now - at < CLAIM_PATIENCE);
-        match inquiry.review(now, &voters, ours, (4 * timeout, awaits_claims)) {
+        let finding = inquiry.review(now, &voters, ours, (4 * timeout, awaits_claims));
+        // The voters that another log names may be strangers to ours.
+        inquiry.calling.extend(voters.iter().filter(|id| !around.seats.contains(id)));
+        inquiry.calling.retain(|id| *id != self.me);
+        match finding {
             Some(Finding::Floor(floor)) => {
                 self.rejoin = Rejoin::Behind { floor, admitted: false, since: now };
                 return;
@@ -370,18 +410,24 @@ impl Council {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::council::{Quorum, Testimony};
 
     fn floor_from(logs: &[Option<u64>], voters: u32) -> Option<u64> {
+        floor_with(logs, voters, |_| {})
+    }
+
+    /// Every voter promises what it is asked, and then has its testimony changed by `amend`.
+    fn floor_with(logs: &[Option<u64>], voters: u32, amend: fn(&mut Testimony)) -> Option<u64> {
         let voters: Vec<_> = (0..voters).map(StationId).collect();
         let mut inquiry = Inquiry::new(0, 0);
+        inquiry.witnesses.quorum = Quorum::of_council_alone(&voters);
         let mut ask = || {
             for (id, index) in voters.iter().zip(logs) {
                 let last = index.map(|index| Position { term: 1, index });
-                inquiry.note(
-                    10,
-                    *id,
-                    Standing { term: inquiry.raise_to, last, ..Standing::default() },
-                );
+                let mut standing = Standing { term: inquiry.raise_to, last, ..Standing::default() };
+                standing.testimony.promised = inquiry.raise_to;
+                amend(&mut standing.testimony);
+                inquiry.note(10, *id, standing);
             }
             inquiry.review(10, &voters, Progress::default(), (5, true))
         };
@@ -396,6 +442,16 @@ mod tests {
     fn a_bare_majority_is_not_enough_because_one_of_its_disks_may_be_old() {
         assert_eq!(floor_from(&[Some(4), Some(9), Some(9)], 5), None);
         assert_eq!(floor_from(&[Some(4), Some(9), Some(9), Some(11)], 5), Some(11));
+    }
+
+    #[test]
+    fn a_station_vouches_only_once_its_promise_is_on_disk() {
+        assert_eq!(floor_with(&[Some(9); 3], 3, |testimony| testimony.promised = 0), None);
+    }
+
+    #[test]
+    fn no_log_will_do_that_lacks_a_round_which_is_known_to_be_stable() {
+        assert_eq!(floor_with(&[Some(9); 3], 3, |testimony| testimony.stable = Round(1)), None);
     }
 
     #[test]

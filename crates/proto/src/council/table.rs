@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use relaywood_optim::{Sample, Survey};
 use serde::{Deserialize, Serialize};
 
+use super::Consensus;
 use crate::config::ROWS_LINK_SHARE;
 use crate::io::context::Context;
 use crate::origin::Origin;
@@ -39,6 +40,8 @@ pub struct Row {
     pub term: u64,
     /// The newest round as of which its disk held the metadata and the whole model.
     pub durable: Round,
+    /// It has promised that its disk counts towards no earlier term than this.
+    pub promised: u64,
     /// Whether training was over as of `round`, and each update that it had accepted was in a stable seal.
     pub drained: bool,
     /// Its step time, commit latency, norm and loss.
@@ -49,7 +52,13 @@ pub struct Row {
 
 impl Row {
     /// This station's own row, which [`Table::keep_own`] numbers.
-    pub(crate) fn own(cx: &Context, follower: &Follower, origin: &Origin, queueing: Micros) -> Row {
+    pub(crate) fn own(
+        cx: &Context,
+        follower: &Follower,
+        origin: &Origin,
+        consensus: &Consensus,
+        queueing: Micros,
+    ) -> Row {
         let chain = follower.chain();
         Row {
             station: cx.me,
@@ -59,6 +68,7 @@ impl Row {
             round: chain.round(),
             term: chain.term(),
             durable: follower.durable_round().unwrap_or_default(),
+            promised: consensus.promised(follower),
             drained: chain.is_over(cx.settings()) && origin.is_drained(),
             sample: Sample { commit_latency_s: origin.commit_latency_s(), ..origin.sample() },
             queueing: queueing.clamp(0, SECOND) as u32,

@@ -35,6 +35,11 @@ pub(super) enum Body {
     Resigned {
         term: u64,
     },
+    /// From the leader of `term`: so many stations have promised a later one that nothing can become
+    /// stable. Every member must ask them again.
+    Superseded {
+        term: u64,
+    },
 }
 
 /// A place in the log. A later term outranks a higher index.
@@ -59,8 +64,18 @@ pub(super) struct Standing {
     pub logged: Round,
     /// Whether this is its first start in the run, or it has just founded an epoch.
     pub is_new: bool,
+    pub testimony: Testimony,
+}
+
+/// What a station can say of the run, whether or not it has a seat.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Testimony {
     /// How far its metadata and its model have come.
     pub sealed: Progress,
+    /// The newest round that it knows to be stable.
+    pub stable: Round,
+    /// The term that it has promised on disk.
+    pub promised: u64,
 }
 
 /// How far a history goes: the term of its last seal, and that seal's round. A later term outranks a
@@ -136,6 +151,22 @@ impl RaftMessage {
 }
 
 impl CouncilMessage {
+    /// The term that the sender wants promised, if it has found no leader.
+    pub(crate) fn asks_for_promise(&self) -> Option<u64> {
+        match self.0 {
+            Body::Rejoin { raise_to: term @ 1.., .. } => Some(term),
+            _ => None,
+        }
+    }
+
+    /// How far the sender has come, if this answers an inquiry.
+    pub(crate) fn progress(&self) -> Option<Progress> {
+        match &self.0 {
+            Body::Standing { standing, .. } => Some(standing.testimony.sealed),
+            _ => None,
+        }
+    }
+
     /// Whether the sender leads, or asks to.
     pub(crate) fn claims_the_lead(&self) -> bool {
         let Body::Raft(message) = &self.0 else { return false };

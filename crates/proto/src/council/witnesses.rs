@@ -6,19 +6,18 @@
 
 use std::collections::BTreeMap;
 
-use super::wire::Progress;
+use super::promise::MAX_TERM;
+use super::quorum::Quorum;
+use super::wire::{Progress, Testimony};
 use crate::config::{DONORS, FIRST_WITNESSES, WITNESSES_AT_ONCE};
 use crate::timers::WITNESS_TURN;
-use crate::{Micros, Roster, StationId};
+use crate::{Micros, Roster, Round, StationId};
 
 #[derive(Default)]
 pub(super) struct Witnesses {
-    /// The stations that may relay and are no voters, the fastest link first.
-    outside: Vec<StationId>,
-    /// How many stations may relay.
-    relays: usize,
-    /// How far each station that has answered has come, the voters too.
-    testimony: BTreeMap<StationId, Progress>,
+    pub quorum: Quorum,
+    /// What each station that has answered has said, the voters too.
+    testimony: BTreeMap<StationId, Testimony>,
 }
 
 /// At most `count` of `ids`, and others in each turn.
@@ -33,14 +32,14 @@ fn in_turn(now: Micros, mut ids: Vec<StationId>, count: usize) -> Vec<StationId>
 
 impl Witnesses {
     pub fn summon(&mut self, roster: &Roster, voters: &[StationId]) {
-        self.outside = roster.by_link();
-        self.outside.retain(|id| roster.may_relay(*id) && !voters.contains(id));
-        self.relays = roster.relays().count();
+        self.quorum = Quorum::new(roster, voters);
         self.testimony.retain(|id, _| roster.may_relay(*id));
     }
 
-    pub fn note(&mut self, from: StationId, progress: Progress) {
-        self.testimony.insert(from, progress);
+    pub fn note(&mut self, from: StationId, testimony: Testimony) {
+        if testimony.sealed.term.max(testimony.promised) < MAX_TERM {
+            self.testimony.insert(from, testimony);
+        }
     }
 
     pub fn forget(&mut self) {
@@ -48,40 +47,52 @@ impl Witnesses {
     }
 
     pub fn are_none(&self) -> bool {
-        self.outside.is_empty()
+        self.quorum.outside().is_empty()
     }
 
-    /// Those to ask now, out of `all` or of the first few: any that has not answered yet.
-    pub fn unheard(&self, now: Micros, all: bool) -> Vec<StationId> {
-        let asked = self.outside.iter().take(if all { usize::MAX } else { FIRST_WITNESSES });
-        in_turn(
-            now,
-            asked.copied().filter(|id| !self.testimony.contains_key(id)).collect(),
-            WITNESSES_AT_ONCE,
-        )
+    /// Those to ask now, out of `all` or of the first few: any that has not promised `term` yet.
+    pub fn unheard(&self, now: Micros, all: bool, term: u64) -> Vec<StationId> {
+        let asked =
+            self.quorum.outside().iter().take(if all { usize::MAX } else { FIRST_WITNESSES });
+        let (mut syncing, silent): (Vec<_>, _) =
+            asked.partition(|id| self.testimony.contains_key(id));
+        syncing.retain(|id| self.testimony[id].promised < term);
+        [in_turn(now, syncing, WITNESSES_AT_ONCE), in_turn(now, silent, WITNESSES_AT_ONCE)].concat()
+    }
+
+    fn sealed(&self) -> impl Iterator<Item = Progress> {
+        self.testimony.values().map(|one| one.sealed)
     }
 
     /// The newest of what has been said that passes `test`.
     pub fn newest(&self, test: impl Fn(&Progress) -> bool) -> Option<Progress> {
-        self.testimony.values().copied().filter(test).max()
+        self.sealed().filter(test).max()
+    }
+
+    /// The latest term that any has promised.
+    pub fn promised(&self) -> u64 {
+        self.testimony.values().map(|one| one.promised).max().unwrap_or(0)
+    }
+
+    /// The newest round that any knows to be stable, even if it has no model to show for it.
+    pub fn stable(&self) -> Round {
+        self.testimony.values().map(|one| one.stable).max().unwrap_or_default()
     }
 
     /// Some of the stations that have come as far as `progress`.
     pub fn donors(&self, now: Micros, progress: Progress) -> Vec<StationId> {
-        let far_enough = self.testimony.iter().filter(|(_, theirs)| **theirs >= progress);
+        let far_enough = self.testimony.iter().filter(|(_, theirs)| theirs.sealed >= progress);
         in_turn(now, far_enough.map(|(id, _)| *id).collect(), DONORS)
     }
 
-    /// Whether enough stations have nothing newer than `progress`.
-    ///
-    /// The voters' own word counts towards a majority, but it may be that of an old disk. So enough others
-    /// must vouch to overlap every majority by themselves. In a small run that would take nearly all of
-    /// them, and two thirds have to do, or one dead station would keep the council down.
-    pub fn vouch_for(&self, progress: Progress) -> bool {
-        let vouches = |id: &&StationId| self.testimony.get(id).is_some_and(|one| *one <= progress);
-        let others = self.outside.len();
-        let needed = self.relays.div_ceil(2).min(2 * others / 3).max(others.min(1));
-        2 * self.testimony.keys().filter(vouches).count() > self.relays
-            && self.outside.iter().filter(vouches).count() >= needed
+    /// Whether so many have answered that one of them knows of every term that was vouched for.
+    pub fn have_answered(&self) -> bool {
+        self.quorum.is_vouched(|id| self.testimony.contains_key(&id))
+    }
+
+    /// Whether enough stations have promised `term`, and have nothing newer than `progress`.
+    pub fn vouch_for(&self, term: u64, progress: Progress) -> bool {
+        let vouches = |one: &Testimony| one.promised >= term && one.sealed <= progress;
+        self.quorum.is_vouched(|id| self.testimony.get(&id).is_some_and(vouches))
     }
 }

@@ -55,6 +55,8 @@ pub enum File {
     Fragment(FragmentId),
     /// One of the two files that hold the seals since those, with their sums.
     Seals(u8),
+    /// The latest term for which the station has vouched.
+    Promise,
 }
 
 impl File {
@@ -69,6 +71,7 @@ impl fmt::Display for File {
             File::Outbox => write!(f, "outbox"),
             File::Council => write!(f, "council"),
             File::Metadata => write!(f, "metadata"),
+            File::Promise => write!(f, "promise"),
             File::Seals(half) => write!(f, "seals-{half}"),
             File::Fragment(fragment) => write!(f, "fragment-{:04}", fragment.0),
         }

@@ -50,6 +50,7 @@ impl Checker for Bounded {
                     File::Council | File::Seals(_) => {
                         MAX_RECORDS * self.seal_bytes + self.metadata_bytes
                     }
+                    File::Promise => 16,
                     File::Metadata => self.metadata_bytes,
                     File::Fragment(_) => 2 * self.update_bytes,
                 };

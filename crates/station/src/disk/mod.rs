@@ -118,6 +118,7 @@ impl StateFolder {
                     "Its intact records are kept; an unsealed update in the rest is lost"
                 }
                 File::Council => "The station will rejoin the council as a new member",
+                File::Promise => "The station will vouch as if it never had",
                 File::Metadata | File::Fragment(_) | File::Seals(_) => {
                     "It will be fetched again from a neighbour"
                 }
@@ -138,7 +139,7 @@ impl StateFolder {
         reports: UnboundedSender<DiskEvent>,
     ) -> Result<Disk> {
         let fragments = genesis.settings.layout.fragment_ids().map(File::Fragment);
-        for file in [File::Outbox, File::Council, File::Metadata]
+        for file in [File::Outbox, File::Council, File::Promise, File::Metadata]
             .into_iter()
             .chain(File::SEALS)
             .chain(fragments)
@@ -147,9 +148,10 @@ impl StateFolder {
                 self.read(file)?;
             }
         }
-        let mut only = |file| self.logs.remove_entry(&file).into_iter().collect();
-        let (outbox, council) = (only(File::Outbox), only(File::Council));
-        let seals = File::SEALS.iter().filter_map(|file| self.logs.remove_entry(file)).collect();
+        let mut take =
+            |files: &[File]| files.iter().filter_map(|file| self.logs.remove_entry(file)).collect();
+        let (outbox, seals) = (take(&[File::Outbox]), take(&File::SEALS));
+        let council = take(&[File::Council, File::Promise]);
         Ok(Disk {
             seals: Writer::spawn("seals", seals, None, reports.clone())?,
             outbox: Writer::spawn("outbox", outbox, Some(before_outbox_replace), reports.clone())?,
@@ -178,7 +180,7 @@ impl Disk {
     pub fn submit(&self, ticket: Ticket, write: Write) {
         let writer = match write.file {
             File::Outbox => &self.outbox,
-            File::Council => &self.council,
+            File::Council | File::Promise => &self.council,
             File::Seals(_) => &self.seals,
             File::Metadata | File::Fragment(_) => &self.checkpoint,
         };

@@ -14,6 +14,7 @@
 use super::{Change, Follower};
 use crate::config::MAX_BACKLOG;
 use crate::io::context::{Context, Place};
+use crate::timers::SPLIT_PATIENCE;
 use crate::{
     Chain, Event, Halt, Heartbeat, Link, Message, Rejection, SECOND, Seal, SealedMetadata,
     StationId, UpdateId,
@@ -123,7 +124,7 @@ impl Follower {
     }
 
     /// Deals with metadata of our epoch that does not continue ours. We give up our last seals only when
-    /// most stations have others in their place, for then ours can never become stable.
+    /// they can never become stable.
     fn on_other_history(
         &mut self,
         cx: &mut Context,
@@ -135,7 +136,13 @@ impl Follower {
         // Seals that are not on our disk yet have not been counted towards anything.
         let counted = self.durable_round().unwrap_or_default().max(self.chain.stable());
         let is_later = theirs.seal.term > self.chain.term();
-        if theirs.seal.stable < if is_later { counted } else { round } {
+        // A later ballot was vouched for, so it has all that can ever become stable of ours. But we hold
+        // no model while we fetch its own, so the stations that have it get time to make it stable first.
+        let is_outvoted = theirs.seal.ballot() > self.chain.ballot()
+            && theirs.seal.round >= self.chain.stable()
+            && self.chain.roster().may_relay(peer)
+            && cx.now - self.applied_at > SPLIT_PATIENCE;
+        if !is_outvoted && theirs.seal.stable < if is_later { counted } else { round } {
             if theirs.seal.term < self.chain.term() {
                 self.turn_down_history(cx, peer);
                 return Ok(Some(Change::Outranked(peer)));
@@ -204,7 +211,7 @@ impl Follower {
 
 /// Giving metadata to those that need it.
 impl Follower {
-    pub(super) fn epoch(&self) -> u32 {
+    pub fn epoch(&self) -> u32 {
         self.chain.metadata().admin.epoch()
     }
 

@@ -2,7 +2,9 @@
 
 use rand::Rng;
 use rand::seq::IteratorRandom;
-use relaywood_proto::{AdminCommand, Change, Micros, SECOND, Station, StationId, Trust};
+use relaywood_proto::{
+    AdminCommand, Change, Digest, Micros, Node, SECOND, SealedMetadata, Station, StationId, Trust,
+};
 
 use crate::check::{Checked, Violation, progress};
 use crate::keys::FakeKeys;
@@ -35,6 +37,12 @@ impl Operator {
         changes_of_trust.retain(|(_, id)| scenario.liar.is_none_or(|(liar, _)| liar != *id));
         Operator { changes_of_trust, refounds: dice.random(), ..Operator::default() }
     }
+}
+
+/// The founder, its newest seal's digest, and that seal as the start of its epoch.
+fn first_seal(founder: StationId, node: &Node) -> Option<(StationId, Digest, SealedMetadata)> {
+    let start = node.chain().sealed_metadata()?.refound(founder, &OPERATOR).ok()?;
+    Some((founder, node.chain().head_digest(), start))
 }
 
 impl World {
@@ -76,6 +84,40 @@ impl World {
         self.await_calm(progress::has_closed)
     }
 
+    /// Does what `relaywood recover --accept-loss` would: founds a new council on the newest whole model,
+    /// even if that undoes stable seals. The run is not judged from here on.
+    pub fn recover_accepting_loss(&mut self) -> Checked {
+        self.stop_judging();
+        let is_fit =
+            |(id, node): &(_, &Node)| node.status().whole && node.chain().roster().may_relay(*id);
+        let fit = self.nodes().filter(is_fit);
+        let best = fit.max_by_key(|(_, node)| (node.chain().term(), node.chain().round()));
+        let start = best.and_then(|(founder, node)| first_seal(founder, node));
+        let none = || Violation::new(progress::PROMISE, "no station has a whole model".into());
+        let (founder, last, start) = start.ok_or_else(none)?;
+        self.record.begin_epoch(last, &start.seal)?;
+        self.witness(founder, Happening::Refounded)?;
+        self.announce_epoch(founder, &start, |_| true)
+    }
+
+    /// The operator visits every relay in reach, the founder first. The rest hear of it from those.
+    fn announce_epoch(
+        &mut self,
+        founder: StationId,
+        start: &SealedMetadata,
+        is_in_reach: impl Fn(StationId) -> bool,
+    ) -> Checked {
+        let relays = start.metadata.roster.relays().filter(|id| *id != founder && is_in_reach(*id));
+        for id in std::iter::once(founder).chain(relays) {
+            let now = self.now();
+            let Some(process) = self.process(id) else { continue };
+            let taken = process.node.handle_refounding(process.clock.read(now), start.clone());
+            taken.map_err(|error| Violation::new("honest", format!("a refounding: {error}")))?;
+            self.wake(id)?;
+        }
+        Ok(())
+    }
+
     /// Loses a majority of the council, and founds a new one on the most advanced survivor. Then one of
     /// the lost returns after all, still in the old epoch.
     pub(crate) fn refound(&mut self) -> Checked {
@@ -101,27 +143,14 @@ impl World {
         let start = best
             .filter(|(_, node)| Some(node.chain().round()) >= stable)
             .filter(|_| 3 * self.nodes().count() >= self.hosts.len() + 3)
-            .and_then(|(founder, node)| {
-                let start = node.chain().sealed_metadata()?.refound(founder, &OPERATOR).ok()?;
-                Some((founder, node.chain().head_digest(), start))
-            });
+            .and_then(|(founder, node)| first_seal(founder, node));
         let Some((founder, last, start)) = start else {
             return lost.iter().try_for_each(|id| self.start(*id));
         };
         self.record.begin_epoch(last, &start.seal)?;
         self.witness(founder, Happening::Refounded)?;
         lost.iter().try_for_each(|id| self.witness(*id, Happening::DiskLost(0)))?;
-        // The operator visits every relay, the founder first. The rest hear of it from those.
-        let relays = self
-            .ids()
-            .filter(|id| *id != founder && !is_hidden(*id) && start.metadata.roster.may_relay(*id));
-        for id in std::iter::once(founder).chain(relays).collect::<Vec<_>>() {
-            let now = self.now();
-            let Some(process) = self.process(id) else { continue };
-            let taken = process.node.handle_refounding(process.clock.read(now), start.clone());
-            taken.map_err(|error| Violation::new("honest", format!("a refounding: {error}")))?;
-            self.wake(id)?;
-        }
+        self.announce_epoch(founder, &start, |id| !is_hidden(id))?;
         self.recover()?;
         lost.first().filter(|_| council.len() > 1).map_or(Ok(()), |id| self.start(*id))
     }

@@ -214,6 +214,32 @@ fn a_new_epoch_from_a_survivor_that_lacks_the_newest_seals_loses_no_update() {
     assert!(abandoned > 0);
 }
 
+/// One station has just fetched the metadata, and not the model, when every other disk goes back.
+#[test]
+fn a_council_that_cannot_get_a_stable_model_waits_until_the_operator_accepts_the_loss() {
+    let faults = vec![fault(19_000, 20_000, 23..STATIONS, crash(Loss::Recent(16 * SECOND)))];
+    let mut scenario = Scenario { operator: Some(Operator::default()), ..scenario(faults) };
+    scenario.settings.round_ms = Some(100);
+    let mut world = World::new(scenario);
+    world.run_until(20 * SECOND).unwrap();
+    run_until(&mut world, |world| {
+        world.node(StationId(23)).is_some_and(|n| n.status().round.0 > 150)
+    });
+    let now_ms = world.now() / MS;
+    world.inject(fault(now_ms, now_ms + 1_000, 0..23, crash(OLD))).unwrap();
+    world.run_until(50 * SECOND).unwrap();
+    assert_eq!(term_of_leader(&world), None);
+    assert!(!world.node(StationId(23)).unwrap().status().whole);
+
+    let last = world.record().round();
+    world.recover_accepting_loss().unwrap();
+    world.run_until(70 * SECOND).unwrap();
+    for (id, node) in world.nodes() {
+        let status = node.status();
+        assert!(status.whole && status.stable > last && status.waiting < 20, "{id}: {status:?}");
+    }
+}
+
 /// Most disks go back, so the run forks beyond all promises. The others must not hide it.
 #[test]
 fn a_station_that_would_lose_an_update_halts_and_says_so() {

@@ -41,9 +41,9 @@ fn take_seat(cx: &mut Context, records: &[Bytes]) -> Council {
 /// This station claims to have come only as far as it could hand over.
 fn testimony(follower: &Follower, promise: &Promise) -> Testimony {
     let chain = follower.chain();
-    // A fragment may be of the right round in another history.
+    // A fragment may be of the right round in another history, and the first weights are of no term.
     let is_ours = follower.replica().behind(chain).all(|(_, round)| round.is_some());
-    let reached = follower.reached().filter(|_| is_ours);
+    let reached = follower.reached().filter(|round| is_ours && *round > Round(0));
     Testimony {
         sealed: reached.map(|round| Progress { term: chain.term(), round }).unwrap_or_default(),
         stable: chain.stable(),

@@ -7,7 +7,7 @@ use relaywood_proto::{Event, Micros, Round, StationId, UpdateId};
 use super::{Checked, Checker, Violation, require};
 use crate::{Happening, Phase, Record, World};
 
-pub(super) const PROMISE: &str = "progress";
+pub(crate) const PROMISE: &str = "progress";
 
 /// Every station that runs has had a verdict, for each fragment, on an update that it accepted after
 /// `since` and made from a model no older than that.

@@ -305,3 +305,10 @@ fn only_a_seal_of_the_leaders_own_term_becomes_stable_by_counting() {
     }
     assert!(record.round().since(record.seals.last().unwrap().seal.stable) < 20);
 }
+
+/// At a founding only a few stations are asked. Once one of them shows a seal, most must be.
+#[test]
+fn founders_on_their_first_disks_ask_everyone_once_they_hear_of_a_seal() {
+    let faults = vec![fault(20_100, 21_000, COUNCIL, crash(Loss::Recent(60 * SECOND)))];
+    assert_eq!(finish(World::new(scenario(faults))).abandoned, 0);
+}

@@ -47,6 +47,8 @@ pub(super) struct Inquiry {
     raised: (Micros, Progress),
     /// Whether it was chosen on the word of so many witnesses that no council can have had it before.
     is_unused: bool,
+    /// Whether any station has shown a seal of this epoch. If so, this is no founding.
+    has_begun: bool,
     asked_at: Option<Micros>,
     /// When the inquiry began, or last heard of a leader.
     leaderless_since: Micros,
@@ -83,6 +85,7 @@ impl Inquiry {
             raise_to: 0,
             raised: (now, Progress::default()),
             is_unused: false,
+            has_begun: false,
             asked_at: None,
             leaderless_since: now,
             answers: BTreeMap::new(),
@@ -157,7 +160,8 @@ impl Inquiry {
         let highest = answers.into_iter().max_by_key(|standing| standing.last).cloned();
         let highest = highest.filter(|_| everyone || logs > majority && has_waited);
 
-        let is_founding = self.is_founding(majority);
+        self.has_begun |= self.witnesses.newest(|one| one.term > 0).is_some();
+        let is_founding = !self.has_begun && self.is_founding(majority);
         let asks_all = (self.raise_to > 0 || highest.is_some()) && !is_founding;
         self.calling = self.witnesses.unheard(now, asks_all, self.raise_to);
         (self.donors, self.taking_up) = (Vec::new(), None);

@@ -76,3 +76,14 @@ fn every_way_to_import_policy_is_noticed() {
 fn the_top_of_the_crate_stays_short() {
     assert!(fs::read_dir(source()).unwrap().count() <= 15);
 }
+
+#[test]
+fn one_file_alone_names_the_raft_library() {
+    let names_it = |file: &PathBuf| {
+        let code = fs::read_to_string(file).unwrap();
+        let code = code.replace("super::raft::", "").replace("self::raft::", "");
+        ["raft::", "protobuf::", "slog::"].iter().any(|library| code.contains(library))
+    };
+    let files: Vec<_> = files_under(source()).into_iter().filter(names_it).collect();
+    assert_eq!(files, [source().join("council/raft.rs")]);
+}

@@ -86,7 +86,7 @@ fn a_resting_member_that_alone_can_be_elected_passes_on_its_log() {
     }
 }
 
-/// It hears nothing, so it goes on speaking for its children long after the order.
+/// It hears nothing, so it goes on speaking for its children long after the command.
 #[test]
 fn a_relay_that_has_not_heard_of_its_demotion_is_not_quarantined() {
     for relay in [1, 3, 4] {

@@ -67,7 +67,7 @@ fn a_leaf_sees_the_whole_tree_and_then_a_dead_relay_and_its_repair() {
     let node = world.node(viewer).unwrap();
     assert_eq!(node.monitor().station_status(dead).condition, Condition::Silent);
     assert_eq!(
-        node.monitor().bulletins().next_back().unwrap().1.conditions,
+        node.monitor().run_summaries().next_back().unwrap().1.conditions,
         [39, 0, 0, 0, 0, 0, 1]
     );
     let orphans: Vec<_> = parents.iter().filter(|(_, parent)| **parent == Some(dead)).collect();

@@ -76,7 +76,7 @@ mod tests {
     }
 
     #[test]
-    fn a_loop_that_stays_long_is_believed() {
+    fn a_latency_that_stays_long_is_believed() {
         assert_eq!(latencies(PERIOD, [40; 21].into_iter())[19..], [3 * PERIOD, 40 * PERIOD]);
     }
 }

@@ -111,7 +111,7 @@ pub(crate) struct Telemetry {
     subscribed: bool,
     /// Whether the parent has sent all its notes since then.
     complete: bool,
-    bulletins: VecDeque<(Micros, RunSummary)>,
+    run_summaries: VecDeque<(Micros, RunSummary)>,
     run_summary_count: u64,
     curve: Curve,
     /// Whether the curve reaches back before this station's start, as far as anyone's does.
@@ -312,10 +312,10 @@ impl Telemetry {
         if run_summary.steps_per_s > 0.0 && run_summary.loss != 0.0 {
             self.curve.push(run_summary.elapsed_ms as f32 / 1e3, run_summary.loss);
         }
-        if self.bulletins.len() == MAX_SUMMARIES {
-            self.bulletins.pop_front();
+        if self.run_summaries.len() == MAX_SUMMARIES {
+            self.run_summaries.pop_front();
         }
-        self.bulletins.push_back((now, run_summary));
+        self.run_summaries.push_back((now, run_summary));
         self.run_summary_count += 1;
     }
 
@@ -368,7 +368,7 @@ impl Telemetry {
             .replace(self.run_summary_count)
             .is_some_and(|n| n < self.run_summary_count);
         let run_summary =
-            self.bulletins.back().filter(|_| is_new).map(|(_, latest)| latest.clone());
+            self.run_summaries.back().filter(|_| is_new).map(|(_, latest)| latest.clone());
         let curve = self.has_earlier_curve && subscription.wants_curve && !subscription.has_curve;
         subscription.has_curve |= curve;
         let curve = curve.then(|| self.curve.clone());

@@ -43,8 +43,8 @@ impl<'a> Monitor<'a> {
     }
 
     /// The last few minutes' run summaries, oldest first, each with when it arrived.
-    pub fn bulletins(self) -> impl DoubleEndedIterator<Item = &'a (Micros, RunSummary)> {
-        self.telemetry.bulletins.iter()
+    pub fn run_summaries(self) -> impl DoubleEndedIterator<Item = &'a (Micros, RunSummary)> {
+        self.telemetry.run_summaries.iter()
     }
 
     /// The loss since the run began.
@@ -85,7 +85,7 @@ impl<'a> Monitor<'a> {
         let bound = chain
             .latest_round_params()
             .map_or(u32::MAX, |round_params| round_params.staleness_bound);
-        let usual_ms = self.bulletins().next_back().map_or(0, |(_, all)| all.delivery_ms[0]);
+        let usual_ms = self.run_summaries().next_back().map_or(0, |(_, all)| all.delivery_ms[0]);
         let straggles =
             usual_ms > 0 && metrics.delivery_ms / 3 > usual_ms.max(millis(sweep.max(SECOND / 3)));
         let patience = 3 * (step + sweep) + 2 * SECOND;

@@ -10,8 +10,8 @@ use crate::tree::link_gauge::LinkGauge;
 use crate::{Layout, MS, Micros};
 
 pub(crate) struct Congestion {
-    /// Where the links set the pace, queues are usual and fast links are few. A relay that rested would
-    /// pass its children to a slower one, which would rest in turn, and the tree would fall apart.
+    /// Where the links set the pace, queues are usual and fast links are few. A relay that backed off would
+    /// pass its children to a slower one, which would back off in turn, and the tree would fall apart.
     never_backs_off: bool,
     pub gauge: LinkGauge,
     /// How often the station has had to jump to newer metadata since it was last in step, and the length of
@@ -73,7 +73,7 @@ impl Congestion {
         self.jumps.0 = 0;
     }
 
-    /// Notes whether sums are waiting for our own link. If they keep waiting, the station rests.
+    /// Notes whether sums are waiting for our own link. If they keep waiting, the station backs off.
     pub fn note_choking(&mut self, now: Micros, choked: bool) {
         self.choked_since = choked.then(|| self.choked_since.unwrap_or(now));
         if self.choked_since.take_if(|since| now - *since > 200 * MS).is_some() {
@@ -99,7 +99,7 @@ impl Congestion {
         self.may_back_off(now) && self.choked_since.is_some()
     }
 
-    /// Whether the station rests, or may have to.
+    /// Whether the station is backing off, or may have to.
     pub fn is_congested(&self, now: Micros) -> bool {
         self.is_backing_off(now) || self.seems_slow && self.may_back_off(now)
     }

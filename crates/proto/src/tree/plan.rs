@@ -1,6 +1,6 @@
 //! The tree that the stations aim for. Every station works it out alone, from the metadata.
 //!
-//! The plan is a set of arms. The head of each arm attaches to whoever leads the council, so a change
+//! The plan is a set of branches. The head of each branch attaches to whoever leads the council, so a change
 //! of leader needs no new plan. Safety never depends on any of this.
 
 use std::cmp::Reverse;
@@ -21,7 +21,7 @@ pub enum Choice {
 /// Who should be whose parent.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Plan {
-    /// By station. The head of an arm has none.
+    /// By station. The head of a branch has none.
     parents: Vec<Option<StationId>>,
     /// The stations that may relay, each after its parent.
     relays: Vec<StationId>,
@@ -123,17 +123,18 @@ impl Plan {
         }
     }
 
-    /// Makes long arms of neighbouring regions: a line of relays, with the rest spread evenly along it.
+    /// Makes long branches of neighbouring regions: a line of relays, with the rest spread evenly along it.
     fn grow_deep(&mut self, roster: &Roster, min_diameter: usize) {
         let mut stations: Vec<_> = roster.iter().map(|(id, _)| id).collect();
         stations.sort_by_key(|id| roster.region(*id));
         let regions = stations.chunk_by(|a, b| roster.region(*a) == roster.region(*b)).count();
         let half = min_diameter.div_ceil(2);
-        let arms = (self.relays.len() / (half + 1)).min(regions.max(4)).max(2);
-        // With few arms, the leader's own is one of the two longest, and a fault shortens the whole.
-        let length = if arms < 4 { half + 2 } else { half };
-        for arm in 0..arms {
-            let members = &stations[stations.len() * arm / arms..stations.len() * (arm + 1) / arms];
+        let branches = (self.relays.len() / (half + 1)).min(regions.max(4)).max(2);
+        // With few branches, the leader's own is one of the two longest, and a fault shortens the whole.
+        let length = if branches < 4 { half + 2 } else { half };
+        for branch in 0..branches {
+            let members = &stations
+                [stations.len() * branch / branches..stations.len() * (branch + 1) / branches];
             let members: BTreeSet<_> = members.iter().copied().collect();
             let line = self.relays.iter().filter(|id| members.contains(id)).copied();
             let line: Vec<_> = line.take((length - 1).max(1)).collect();

@@ -160,7 +160,7 @@ impl Sources {
             (self.shared.now(), node.monitor().sealed_at(), node.chain().clone());
         let run_summary = node
             .monitor()
-            .bulletins()
+            .run_summaries()
             .next_back()
             .filter(|(at, _)| now - at < node.monitor().silence_limit())
             .cloned();

@@ -61,7 +61,7 @@ impl Cluster {
     }
 }
 
-/// The station, its parent and so on, up to the head of its arm.
+/// The station, its parent and so on, up to the head of its branch.
 fn path(plan: &Plan, station: StationId) -> Vec<StationId> {
     let path = std::iter::successors(Some(station), |id| plan.parent(*id));
     let path: Vec<_> = path.take(plan.parents.len() + 1).collect();
@@ -80,7 +80,7 @@ fn every_station_reaches_the_leader_through_stations_that_may_relay() {
     }
 }
 
-/// Stations repair the tree without asking anyone, so no mix of their choices may close a loop.
+/// Stations repair the tree without asking anyone, so no mix of their choices may form a cycle.
 #[test]
 fn fallbacks_start_with_the_planned_parent_lead_only_inward_and_end_with_the_council() {
     for (seed, cluster) in (0..200).map(|seed| (seed, Cluster::mixed(seed))) {
@@ -148,19 +148,19 @@ fn a_slow_minority_of_the_council_does_not_count_as_the_leader() {
     assert_eq!(centre_mbit(&cluster.roster, &cluster.council), 2.0);
 }
 
-/// The leader heads one of the arms, which is one hop shorter for it.
+/// The leader heads one of the branches, which is one hop shorter for it.
 #[test]
 fn a_deep_plan_is_as_wide_as_was_asked() {
     for (stations, regions, min_diameter) in [(32, 4, 12), (128, 1, 7), (640, 16, 12), (64, 8, 3)] {
         let mut cluster = Cluster::even(stations, regions);
         cluster.settings.min_diameter = min_diameter;
-        let (plan, mut arms) = (cluster.plan(), BTreeMap::new());
+        let (plan, mut branches) = (cluster.plan(), BTreeMap::new());
         for path in cluster.ids().map(|id| path(&plan, id)) {
-            let length = arms.entry(*path.last().unwrap()).or_insert(0);
+            let length = branches.entry(*path.last().unwrap()).or_insert(0);
             *length = path.len().max(*length);
         }
-        arms.entry(cluster.council[0]).and_modify(|length| *length -= 1);
-        let mut lengths: Vec<_> = arms.into_values().collect();
+        branches.entry(cluster.council[0]).and_modify(|length| *length -= 1);
+        let mut lengths: Vec<_> = branches.into_values().collect();
         lengths.sort_by_key(|length| Reverse(*length));
         assert!(lengths[0] + lengths[1] >= min_diameter as usize, "{stations}: {lengths:?}");
     }

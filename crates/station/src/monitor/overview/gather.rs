@@ -22,7 +22,7 @@ impl Sources {
             chain.roster().iter().map(|(id, _)| (id, node.monitor().station_status(id))).collect();
         let recent = node
             .monitor()
-            .bulletins()
+            .run_summaries()
             .map(|(at, run_summary)| summary(now - at, run_summary))
             .collect();
         let curve = node.monitor().curve().points().to_vec();

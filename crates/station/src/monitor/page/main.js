@@ -6,7 +6,7 @@ import { drawTree } from "./tree.js";
 
 const CONDITIONS = Object.keys(SHAPES);
 const MAX_ROWS = 100;
-/** A run_summary older than this is not shown as the present. */
+/** A run summary older than this is not shown as the present. */
 const STALE_S = 60;
 /** How many incomplete overviews in a row are passed over. */
 const PATIENCE = 10;
@@ -91,7 +91,7 @@ function showStations({ stations, leader }) {
   const rank = (station) => CONDITIONS.indexOf(station.condition);
   const rows = stations.filter((station) => matches(station, text)).sort((a, b) => rank(b) - rank(a));
   const role = (s) => (s.id === leader ? "leader" : s.council ? "council" : s.trusted ? "" : "partly trusted");
-  const vital = (heading, of) => [heading, (s) => s.metrics && of(s.metrics), "number"];
+  const metric = (heading, of) => [heading, (s) => s.metrics && of(s.metrics), "number"];
   const columns = [
     ["id", (s) => s.id, "number"],
     ["name", (s) => s.name],
@@ -99,17 +99,17 @@ function showStations({ stations, leader }) {
     ["heard", (s) => (s.metrics ? ago(s.heard_s) : "never")],
     ["role", role],
     ["region", (s) => s.region, "number"],
-    vital("parent", (v) => v.parent),
+    metric("parent", (v) => v.parent),
     ["link Mbit", (s) => +s.link_mbit.toPrecision(3), "number"],
-    vital("step", (v) => milliseconds(v.step_ms)),
-    vital("loss", lossOf),
-    vital("lag, rounds", (v) => v.lag_rounds),
-    vital("staleness", (v) => v.staleness),
-    vital("delivery", (v) => milliseconds(v.delivery_ms)),
-    vital("waiting", (v) => v.waiting),
+    metric("step", (v) => milliseconds(v.step_ms)),
+    metric("loss", lossOf),
+    metric("lag, rounds", (v) => v.lag_rounds),
+    metric("staleness", (v) => v.staleness),
+    metric("delivery", (v) => milliseconds(v.delivery_ms)),
+    metric("waiting", (v) => v.waiting),
     ["down-weighted", (s) => count(s.updates.down_weighted), "number"],
     ["refused", (s) => count(s.updates.refused), "number"],
-    vital("rejected", (v) => count(v.rejected)),
+    metric("rejected", (v) => count(v.rejected)),
   ];
   table(part("stations"), columns, rows.slice(0, MAX_ROWS), "No station matches.");
   if (rows.length > MAX_ROWS) {

@@ -296,14 +296,19 @@ fn disks_from_between_the_start_and_the_first_election_do_not_pass_for_a_foundin
 #[test]
 fn only_a_seal_of_the_leaders_own_term_becomes_stable_by_counting() {
     let restart = |from_ms| fault(from_ms, from_ms + 500, COUNCIL, crash(Loss::Unsynced));
-    let mut world = World::new(scenario([10_000, 20_300, 30_600].map(restart).into()));
-    world.run_until(40 * SECOND).unwrap();
-    let record = world.record();
-    for pair in record.seals.windows(2).filter(|pair| pair[1].seal.stable > pair[0].seal.stable) {
-        let seal = &pair[1].seal;
-        assert_eq!(record.sealed(seal.stable).unwrap().seal.term, seal.term, "{}", seal.round);
+    // With slow syncs, a row has the new term for a while before its disk has.
+    for (seed, sync) in [(0, 5 * MS), (1, 300 * MS), (2, 300 * MS), (3, 300 * MS)] {
+        let faults = [10_000, 20_300, 30_600].map(restart).into();
+        let mut world = World::new(Scenario { seed, sync, ..scenario(faults) });
+        world.run_until(40 * SECOND).unwrap();
+        let record = world.record();
+        for pair in record.seals.windows(2).filter(|pair| pair[1].seal.stable > pair[0].seal.stable)
+        {
+            let seal = &pair[1].seal;
+            assert_eq!(record.sealed(seal.stable).unwrap().seal.term, seal.term, "{}", seal.round);
+        }
+        assert!(record.round().since(record.seals.last().unwrap().seal.stable) < 20);
     }
-    assert!(record.round().since(record.seals.last().unwrap().seal.stable) < 20);
 }
 
 /// At a founding only a few stations are asked. Once one of them shows a seal, most must be.

@@ -389,3 +389,6 @@ impl Sealer {
         settings.round_ms.map_or(chosen, |ms| Micros::from(ms) * MS).clamp(MS, MAX_PERIOD)
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -371,35 +371,4 @@ impl Outbox {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::Output;
-    use crate::state::fixtures::chain_at;
-
-    /// A leader on an old disk can end a restarted station's wait too early.
-    #[test]
-    fn after_a_jump_an_earlier_starts_update_is_not_taken_to_be_in_the_round_of_our_offer() {
-        let id = UpdateId { origin: StationId(0), incarnation: Incarnation(1), sequence: 0 };
-        let update = Update {
-            id,
-            fragment: FragmentId(0),
-            base: Round(1),
-            quant_step: 1.0,
-            checksum: 0,
-            values: Default::default(),
-            weighting: Weighting { weight: 1.0, backlog: 0, capped: false },
-        };
-        let (log, effects) = ([encode(&Record::Update(update)).into()], &mut Effects::default());
-        let (mut outbox, _) = Outbox::open(id.origin, Incarnation(2), &log, effects);
-        outbox.waiting[0].1 = State::Offered(Round(7), Verdict::Full);
-        let chain = chain_at(Round(9), Round(9), |metadata| {
-            metadata.ledger.record(Round(5), Entry { id, verdict: Verdict::Full })
-        });
-        outbox.settle_after_jump(&chain, false, effects);
-        let outcomes = std::iter::from_fn(|| effects.pop()).filter_map(|output| match output {
-            Output::Event(Event::Settled { outcome, .. }) => Some(outcome),
-            _ => None,
-        });
-        assert_eq!(outcomes.collect::<Vec<_>>(), [None]);
-    }
-}
+mod tests;

@@ -344,3 +344,6 @@ impl Chain {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -128,7 +128,7 @@ impl Record {
 
     /// The case that is promised outright: the founders have kept their seats, two stations or more may
     /// relay besides them, and only the founders' disks have been lost, after the run's start.
-    fn has_lost_only_the_councils_disks(&self) -> bool {
+    pub(crate) fn has_lost_only_the_councils_disks(&self) -> bool {
         let Branches { losses, pristine, .. } = &self.branches;
         let is_seated = |id: &StationId| self.founders.contains(id);
         let is_the_councils =

@@ -57,7 +57,9 @@ impl World {
             let holds = status.model_round >= self.record.branches.stable;
             !(status.leading || holds && node.chain().roster().may_relay(id))
         };
-        self.record.branches.may_abandon && self.nodes().all(lacks_it)
+        self.record.branches.may_abandon
+            && !self.record.has_lost_only_the_councils_disks()
+            && self.nodes().all(lacks_it)
     }
 
     fn run_phases(&mut self) -> Result<Tally, Violation> {

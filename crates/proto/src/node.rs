@@ -723,6 +723,23 @@ impl Node {
         Some(self.follower.replica().get(id)?.round)
     }
 
+    /// Panics if any role's invariants are broken. They hold whenever [`poll_output`](Self::poll_output)
+    /// has just given none. The simulator calls this every time, and a real station never does.
+    pub fn assert_invariants(&self) {
+        if self.halted().is_none() {
+            let (cx, chain, place) = (&self.cx, self.chain(), self.place());
+            self.follower.assert_invariants(cx, place);
+            self.origin.assert_invariants(chain);
+            self.relay.assert_invariants(cx, &self.follower);
+            self.consensus.assert_invariants(chain);
+            self.guard.assert_invariants();
+            self.table.assert_invariants(cx, self.incarnation());
+            self.tree.assert_invariants(cx, place);
+            self.pacing.assert_invariants(cx);
+            self.telemetry.assert_invariants();
+        }
+    }
+
     /// Flips a bit, as faulty hardware would, and says whether there was one to flip. Any `bit` will do:
     /// it wraps around. Only tests call this.
     pub fn flip_bit(&mut self, place: Flip, bit: usize) -> bool {

@@ -238,6 +238,7 @@ impl World {
             self.carry_out(me, output)?;
             due.map_or(Ok(()), |fault| self.strike(&fault, &[me]))?;
         }
+        self.process(me).inspect(|process| process.node.assert_invariants());
         if inspects { self.inspect(me) } else { Ok(()) }
     }
 

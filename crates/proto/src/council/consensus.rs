@@ -232,6 +232,13 @@ impl Consensus {
             _ => self.seat.as_mut()?.flip_bit(bit),
         }
     }
+
+    pub fn assert_invariants(&self, chain: &Chain) {
+        let term = self.seat().and_then(Council::leading_term);
+        assert_eq!(self.leader.as_ref().map(Leader::term), term, "the leader's term is not Raft's");
+        assert!(self.seat.is_none() || self.outsider.records.is_empty(), "a station has two logs");
+        self.leader.iter().for_each(|leader| leader.assert_invariants(chain));
+    }
 }
 
 /// Proposals that the log does not know to be committed, with what our own state proves of them.

@@ -212,6 +212,22 @@ impl Leader {
         let gives_up = metadata.admin.finish_at_s.is_some() && sealer.idle_for(cx.now) > patience;
         (undrained.is_empty() || gives_up).then_some(Amendment::Close { undrained })
     }
+
+    pub fn assert_invariants(&self, chain: &Chain) {
+        let Some(sealer) = &self.sealer else { return };
+        let tip = sealer.tip();
+        assert!(
+            tip.round().since(chain.round()) <= MAX_WINDOW / 4,
+            "too many proposals are in flight"
+        );
+        assert_eq!(
+            sealer.schedule().round,
+            tip.round() + 1,
+            "the schedule has lost count of the rounds"
+        );
+        assert!(tip.stable() <= chain.round(), "a round is called stable before it has committed");
+        assert!(tip.horizon() >= tip.round(), "a round was sealed beyond the horizon");
+    }
 }
 
 /// The newest round that most of the stations that may relay have on disk.

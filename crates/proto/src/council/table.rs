@@ -205,4 +205,13 @@ impl Table {
         let stations = metadata.roster.iter().map(|(id, _)| id);
         stations.filter(|id| !self.get(*id).is_some_and(has_drained)).collect()
     }
+
+    pub fn assert_invariants(&self, cx: &Context, incarnation: Incarnation) {
+        assert!(
+            self.unsent.iter().all(|id| self.rows.contains_key(id)),
+            "an unsent row is missing"
+        );
+        let is_ours = |row: &Row| row.incarnation == incarnation;
+        assert!(self.get(cx.me).is_none_or(is_ours), "our own row is of another start");
+    }
 }

@@ -109,4 +109,12 @@ impl Budgets {
             self.0.insert(origin, Savings { round: round.max(known), saved: saved * kept, limit });
         }
     }
+
+    pub fn assert_invariants(&self) {
+        let is_lawful = |savings: &Savings| (0.0..=savings.limit).contains(&savings.saved);
+        assert!(
+            self.0.values().all(is_lawful),
+            "an origin is in debt, or has saved beyond its limit"
+        );
+    }
 }

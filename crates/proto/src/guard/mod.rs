@@ -282,6 +282,10 @@ impl Guard {
     pub fn on_new_history(&mut self) {
         self.budgets = Budgets::default();
     }
+
+    pub fn assert_invariants(&self) {
+        self.budgets.assert_invariants();
+    }
 }
 
 impl From<&Message> for Request {

@@ -325,4 +325,8 @@ impl Origin {
     pub fn flip_bit(&mut self, bit: usize) -> Option<()> {
         self.outbox.flip_bit(bit)
     }
+
+    pub fn assert_invariants(&self, chain: &Chain) {
+        self.outbox.assert_invariants(chain, self.fence.is_passed(chain));
+    }
 }

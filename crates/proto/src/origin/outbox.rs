@@ -368,6 +368,29 @@ impl Outbox {
             effects.replace(File::Outbox, records.map(|record| encode(&record).into()).collect());
         }
     }
+
+    pub fn assert_invariants(&self, chain: &Chain, may_offer: bool) {
+        // A bit may have flipped in the ledger. The next seal will find that out.
+        let (ledger, is_corrupt) = (&chain.metadata().ledger, || chain.verify().is_err());
+        let mut bytes = 0;
+        for (update, state) in &self.waiting {
+            assert!(!ledger.contains(update.id) || is_corrupt(), "a sealed update still waits");
+            if let State::Offered(round, _) = *state {
+                assert!(may_offer, "an update is offered while forgotten offers may be open");
+                assert!(round > chain.round(), "an update is offered to a sealed round");
+                assert!(round > update.base, "an update is offered to a round that it has seen");
+            }
+            bytes += size(update);
+        }
+        for Kept { update, .. } in &self.kept {
+            assert!(
+                ledger.contains(update.id) || is_corrupt(),
+                "an unsealed update no longer waits"
+            );
+            bytes += size(update);
+        }
+        assert_eq!(bytes, self.waiting_bytes, "the log's size has been miscounted");
+    }
 }
 
 #[cfg(test)]

@@ -65,6 +65,10 @@ impl Barrier {
             && (self.offered >= round || !takes_part(follower, origin))
             && relay.present_children(cx).all(|child| child.delivered >= round)
     }
+
+    pub fn assert_invariants(&self) {
+        assert!(self.offered <= self.flush, "a step was offered before it was flushed");
+    }
 }
 
 impl Policy for Barrier {

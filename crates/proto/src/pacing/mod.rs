@@ -143,4 +143,10 @@ impl Pacing {
     pub fn on_seal(&mut self, manifest: &[Entry]) {
         self.timed.on_seal(manifest);
     }
+
+    pub fn assert_invariants(&self, cx: &Context) {
+        assert!(self.schedule.is_none_or(|schedule| schedule.is_sane()), "the schedule is absurd");
+        assert!(self.flush_at() <= cx.now, "an update was flushed ahead of its time");
+        self.lockstep.assert_invariants();
+    }
 }

@@ -218,6 +218,15 @@ impl Relay {
     pub fn flip_bit(&mut self, bit: usize) -> Option<()> {
         self.sums.iter_mut().find_map(|(_, open)| open.flip_bit(bit))
     }
+
+    pub fn assert_invariants(&self, cx: &Context, follower: &Follower) {
+        let chain = follower.chain();
+        self.sums.assert_invariants(chain.round());
+        let is_connected = |guest: &StationId| cx.effects.is_open(Link::In(*guest));
+        assert!(self.children.guests.keys().all(is_connected), "a guest has no connection");
+        let may_relay = || chain.roster().may_relay(cx.me) && follower.is_whole();
+        assert!(self.is_childless() || may_relay(), "a station has children that it cannot serve");
+    }
 }
 
 fn parcel(

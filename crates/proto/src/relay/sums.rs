@@ -228,6 +228,18 @@ impl Sums {
             }
         }
     }
+
+    pub fn assert_invariants(&self, sealed: Round) {
+        let mut ids = Vec::new();
+        for (round, open) in self.iter() {
+            assert!(round > sealed, "a sum is held for a sealed round");
+            assert!(open.cursor <= open.held.len(), "more has gone inward than is held");
+            assert_eq!(open.total().is_none(), open.held.is_empty(), "a total is out of date");
+            ids.extend(open.held.iter().flat_map(|(_, sum)| &*sum.manifest).map(|entry| entry.id));
+        }
+        ids.sort_unstable();
+        assert!(ids.is_sorted_by(|a, b| a < b), "an update is held twice");
+    }
 }
 
 impl Open {

@@ -375,4 +375,8 @@ impl Telemetry {
         let is_news = completed || !notes.is_empty() || run_summary.is_some() || curve.is_some();
         is_news.then_some(TelemetryMessage::Outward { complete, notes, run_summary, curve })
     }
+
+    pub fn assert_invariants(&self) {
+        assert!(self.subscribed || !self.complete, "notes that nobody asked for count as complete");
+    }
 }

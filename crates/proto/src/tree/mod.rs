@@ -207,6 +207,16 @@ impl Tree {
             self.links.hang_up_backlogged(cx.now, &mut cx.effects);
         }
     }
+
+    pub fn assert_invariants(&self, cx: &Context, place: Place) {
+        assert_eq!(self.is_root, place.leads, "the root of the tree is not the leader");
+        if let Some((parent, _)) = self.parent() {
+            assert!(!self.is_root, "the leader has a parent");
+            assert!(parent != cx.me, "a station is its own parent");
+            let path = self.path(cx).0;
+            assert!(!path[..path.len() - 1].contains(&cx.me), "a station stays in a cycle");
+        }
+    }
 }
 
 /// Pings and their answers.

@@ -398,4 +398,15 @@ impl Follower {
         }
         Some(())
     }
+
+    pub fn assert_invariants(&self, cx: &Context, place: Place) {
+        let round = self.chain.round();
+        assert!(self.chain.stable() <= round, "a round is stable before it is sealed");
+        assert!(self.durable_round() <= Some(round), "the disk is said to be ahead of the chain");
+        assert!(self.checkpointed() <= Some(round), "the checkpoints are ahead of the chain");
+        assert!(self.applied_at <= self.progress_at && self.progress_at <= cx.now);
+        let mut behind = self.replica.behind(&self.chain);
+        let is_fetching = place.parent.is_none() || behind.all(|(id, _)| self.asked.contains(&id));
+        assert!(is_fetching, "a fragment is behind, and the parent has not been asked for it");
+    }
 }

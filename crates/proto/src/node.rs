@@ -16,7 +16,7 @@ use crate::guard::{Guard, Request};
 use crate::io::context::{Context, Place};
 use crate::origin::Origin;
 use crate::origin::outbox;
-use crate::pacing::{self, Due, Pacing, Sealing};
+use crate::pacing::{self, Due, Pacing};
 use crate::relay::Relay;
 use crate::state::follower::{Change, Follower};
 use crate::state::replay::Route;
@@ -403,12 +403,8 @@ impl Node {
             self.announce_schedule(old.filter(|_| heartbeat.echo.is_none()));
             self.origin.handle_parents_heartbeat(&heartbeat);
         }
-        self.follower.correct_leader(
-            &mut self.cx,
-            peer,
-            &heartbeat,
-            self.consensus.seat().is_some(),
-        );
+        let has_seat = self.consensus.seat().is_some();
+        self.follower.correct_leader(&mut self.cx, peer, &heartbeat, has_seat);
         self.tree.handle_heartbeat(&self.cx, &self.follower, peer, heartbeat);
         Ok(())
     }
@@ -537,20 +533,19 @@ impl Node {
         }
         self.refresh_row();
         let (summary, policy) = (self.summary(), self.pacing.policy(place));
-        let may_seal = self.consensus.may_seal(&self.cx, self.chain(), &summary);
-        let Node { cx, follower, origin, relay, .. } = &*self;
-        let is_ready = policy.is_ready(cx, follower, origin, relay, &summary, schedule.round);
-        match if is_ready && may_seal { Sealing::Now } else { policy.hold_back(cx) } {
-            Sealing::Wait => return,
-            Sealing::Postpone(until) => self.consensus.postpone(until),
-            Sealing::Now => {
-                let (report, table, tree) = (&self.report(), &self.table, &mut self.tree);
-                let mut briefing = Briefing { report, summary: &summary, table, tree, place };
-                self.consensus.seal(&mut self.cx, &self.follower, &self.relay, &mut briefing);
-                self.announce_schedule(Some(schedule));
-            }
+        let Node { cx, follower, origin, relay, consensus, .. } = &*self;
+        if policy.is_ready(cx, follower, origin, relay, &summary, schedule.round)
+            && consensus.may_seal(cx, follower.chain(), &summary)
+        {
+            let (report, table, tree) = (&self.report(), &self.table, &mut self.tree);
+            let mut briefing = Briefing { report, summary: &summary, table, tree, place };
+            self.consensus.seal(&mut self.cx, &self.follower, &self.relay, &mut briefing);
+            self.announce_schedule(Some(schedule));
+            self.cx.needs_pass = true;
+        } else if let Some(until) = policy.retry_at(cx) {
+            self.consensus.postpone(until);
+            self.cx.needs_pass = true;
         }
-        self.cx.needs_pass = true;
     }
 }
 

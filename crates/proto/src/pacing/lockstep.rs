@@ -10,7 +10,7 @@
 
 use std::ops::RangeInclusive;
 
-use super::{Due, Policy, Sealing};
+use super::{Due, Policy};
 use crate::config::LOCKSTEP_MOST_LOGGING;
 use crate::council::sealer::Sealer;
 use crate::council::table::Summary;
@@ -18,7 +18,7 @@ use crate::io::context::{Context, Place};
 use crate::origin::Origin;
 use crate::relay::Relay;
 use crate::state::follower::Follower;
-use crate::{Chain, EdgeId, Link, Message, Round, View};
+use crate::{Chain, EdgeId, Link, Message, Micros, Round, View};
 
 /// This station's part in the step under way.
 #[derive(Default)]
@@ -161,7 +161,7 @@ impl Policy for Barrier {
         announces_round_params || self.is_complete(cx, follower, origin, relay, round)
     }
 
-    fn hold_back(&self, _: &Context) -> Sealing {
-        Sealing::Wait
+    fn retry_at(&self, _: &Context) -> Option<Micros> {
+        None
     }
 }

@@ -23,15 +23,6 @@ pub(crate) enum Due {
     Offer(Round),
 }
 
-/// What the leader should do about its next round.
-pub(crate) enum Sealing {
-    Now,
-    /// Nothing, until something else happens.
-    Wait,
-    /// Put it off until then.
-    Postpone(Micros),
-}
-
 /// A form of pacing.
 pub(crate) trait Policy {
     /// Whether the run is waiting for the trainer's step.
@@ -81,8 +72,8 @@ pub(crate) trait Policy {
         round: Round,
     ) -> bool;
 
-    /// On the leader: what to do about a round that cannot be sealed yet.
-    fn hold_back(&self, cx: &Context) -> Sealing;
+    /// On the leader: when to try again a round that cannot be sealed yet, unless only news can help.
+    fn retry_at(&self, cx: &Context) -> Option<Micros>;
 }
 
 pub(crate) struct Pacing {

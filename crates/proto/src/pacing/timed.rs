@@ -3,7 +3,7 @@
 //! An update is flushed just long enough before the close to be durable by then. At the close, the branch's
 //! sum goes inward. Sums go outward ahead of their seal only where the link has room for them.
 
-use super::{Due, Policy, Sealing};
+use super::{Due, Policy};
 use crate::config::{LATE_PARCELS, MAX_HALVINGS, MAX_PARCELS, NOMINAL_BITS};
 use crate::council::sealer::Sealer;
 use crate::council::table::Summary;
@@ -104,8 +104,8 @@ impl Policy for Timed {
         true
     }
 
-    fn hold_back(&self, cx: &Context) -> Sealing {
-        Sealing::Postpone(cx.now + PING_INTERVAL / 5)
+    fn retry_at(&self, cx: &Context) -> Option<Micros> {
+        Some(cx.now + PING_INTERVAL / 5)
     }
 }
 

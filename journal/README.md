@@ -27,6 +27,7 @@ are from the code of the time. [results.md](results.md) has the latest ones.
 - [the-weight-of-a-backlog.md](the-weight-of-a-backlog.md): work that was scaled to nothing off the record, and what replaced that
 - [many-fragments.md](many-fragments.md): a slightly slow disk, an election that never ended, and a simulated day
 - [restructuring.md](restructuring.md): safety apart from policy, and the field's names for things
+- [roles.md](roles.md): roles that own their state, and their invariants
 - [operator.md](operator.md): orders, the close of a run, and recovery
 - [counting-by-identity.md](counting-by-identity.md): an early close, and one liar that stopped all learning
 - [census.md](census.md): how any station answers for the whole run

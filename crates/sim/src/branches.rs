@@ -58,8 +58,9 @@ impl Record {
     /// Whether `seal` is in the history that the run has now. An epoch's first seal is an old one, signed
     /// again.
     pub(crate) fn includes(&self, seal: &Seal) -> bool {
-        let same = |ours: &Sealed| (ours.seal.previous, ours.seal.sum) == (seal.previous, seal.sum);
-        self.sealed(seal.round).is_some_and(same)
+        // Two leaders can follow one seal with the same sum, and take different steps with it.
+        let effect = |seal: &Seal| (seal.previous, seal.sum, seal.state);
+        self.sealed(seal.round).is_some_and(|ours| effect(&ours.seal) == effect(seal))
     }
 
     /// Whether the run has gone on without the node's newest seal.

@@ -128,6 +128,38 @@ fn a_member_gives_up_a_log_that_the_council_has_gone_on_without() {
     }
 }
 
+/// The two return while the new log is still shorter than theirs, and Raft would have them acknowledge
+/// entries that they never got.
+#[test]
+fn a_member_acknowledges_nothing_on_the_strength_of_an_abandoned_log() {
+    let mut scenario = scenario(vec![
+        fault(8_000, 20_100, 0..9, CUT_OFF),
+        fault(20_100, 21_000, 0..5, crash(Loss::Recent(9 * SECOND))),
+    ]);
+    scenario.settings.council_size = Some(7);
+    let mut world = World::new(scenario);
+    world.run_until(20_100 * MS).unwrap();
+    let old_term = term_of_leader(&world);
+    // They are paused for a tenth of a second at a time, until a new leader has sealed.
+    while term_of_leader(&world) <= old_term {
+        let now_ms = world.now() / MS;
+        world.inject(fault(now_ms, now_ms + 110, 5..9, Harm::Pause)).unwrap();
+        world.run_until(world.now() + 100 * MS).unwrap();
+        assert!(now_ms < 35_000);
+    }
+    // With two others away, only three members of seven can store what the leader proposes.
+    let follows = |id: &u32| !world.node(StationId(*id)).unwrap().status().leading;
+    let (now_ms, away) = (world.now() / MS, Vec::from_iter((0..5).filter(follows).take(2)));
+    for id in away {
+        world.inject(fault(now_ms, now_ms + 4_000, id..id + 1, Harm::Pause)).unwrap();
+    }
+    world.run_until((now_ms + 50) * MS).unwrap();
+    let sealed = world.record().round();
+    world.run_until((now_ms + 3_000) * MS).unwrap();
+    assert_eq!(world.record().round(), sealed);
+    assert!(finish(world).abandoned > 10);
+}
+
 fn small(stations: u32, seats: u32, faults: Vec<Fault>) -> World {
     let Scenario { settings, calm_at, .. } = scenario(Vec::new());
     let mut scenario = Scenario { faults, calm_at, reckless: true, ..Scenario::quiet(stations, 1) };

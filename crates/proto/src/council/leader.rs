@@ -251,3 +251,35 @@ fn stable_round(
     let is_ours = |round: &Round| *round >= first_round;
     Some(most.min(chain.round())).filter(is_ours).unwrap_or_default()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Incarnation;
+    use crate::state::fixtures::open_chain;
+
+    #[test]
+    fn a_disk_counts_only_towards_its_own_term_and_none_before_its_promise() {
+        let chain = open_chain();
+        let stable = |term, promised| {
+            let mut table = Table::new(chain.metadata(), 0);
+            let row = Row {
+                station: StationId(0),
+                incarnation: Incarnation(1),
+                sequence: 0,
+                epoch: 0,
+                round: Round(10),
+                term,
+                durable: Round(9),
+                promised,
+                drained: false,
+                sample: Default::default(),
+                queueing: 0,
+            };
+            table.keep(0, row);
+            let quorum = Quorum::new(chain.roster(), &chain.metadata().council);
+            stable_round(&chain, &table, &quorum, 5, Round(1)).0
+        };
+        assert_eq!([stable(5, 0), stable(5, 5), stable(5, 6), stable(4, 0)], [9, 9, 0, 0]);
+    }
+}

@@ -1,7 +1,10 @@
 //! A council whose disks are all old or empty, and the stations that know better.
 
-use relaywood_proto::{Halt, MS, Micros, SECOND, StationId};
-use relaywood_sim::{Fault, Harm, Loss, Operator, Scenario, Tally, Target, World};
+use std::cell::Cell;
+use std::rc::Rc;
+
+use relaywood_proto::{File, Halt, MS, Micros, SECOND, StationId};
+use relaywood_sim::{Fault, Happening, Harm, Loss, Operator, Scenario, Tally, Target, World};
 
 const STATIONS: u32 = 24;
 const COUNCIL: std::ops::Range<u32> = 0..3;
@@ -244,6 +247,41 @@ fn a_new_epoch_from_a_survivor_that_lacks_the_newest_seals_loses_no_update() {
         abandoned += finish(World::new(scenario)).abandoned;
     }
     assert!(abandoned > 0);
+}
+
+/// A member has every other station promise a new term, and dies before the other members hear of it.
+#[test]
+fn a_leader_that_most_stations_have_promised_to_pass_over_has_its_council_ask_again() {
+    let mut world = small(STATIONS, 5, Vec::new());
+    world.run_until(10 * SECOND).unwrap();
+    let leader = world.resolve(&Target::Leader)[0];
+    let members = Vec::from_iter((0..5).map(StationId).filter(|id| *id != leader));
+    let strike = |world: &mut World, ids: &[StationId], span, harm| {
+        let (at, target) = (world.now(), Target::Stations(ids.to_vec()));
+        world.inject(Fault { at, span, target, harm }).unwrap();
+    };
+    // They cannot elect a leader meanwhile.
+    strike(&mut world, &members, 5 * SECOND, Harm::SlowDisk);
+    strike(&mut world, &[leader], MS, crash(Loss::Unsynced));
+    let promises = Rc::new(Cell::new(0));
+    let count = promises.clone();
+    world.watch(move |_, _, what| {
+        let is_promise = matches!(what, Happening::Wrote { file: File::Promise, .. });
+        count.set(count.get() + u32::from(is_promise));
+    });
+    // They answer first, and are cut off before the other stations do.
+    world.inject(fault(10_000, 11_500, 5..STATIONS, Harm::Pause)).unwrap();
+    world.run_until(11_400 * MS).unwrap();
+    strike(&mut world, &members, 3 * SECOND, CUT_OFF);
+    run_until(&mut world, |_| promises.get() > 18);
+    strike(&mut world, &[leader], 40 * SECOND, Harm::Crash { loss: Loss::Unsynced, silent: true });
+
+    // They elect one of themselves in the old ballot, where nothing could become stable.
+    run_until(&mut world, |world| term_of_leader(world).is_some());
+    assert!(world.node(leader).is_none());
+    let last = world.record().round();
+    run_until(&mut world, |world| world.nodes().all(|(_, node)| node.status().stable > last));
+    assert_eq!(finish(world).abandoned, 0);
 }
 
 /// One station has just fetched the metadata, and not the model, when every other disk goes back.

@@ -1,0 +1,1 @@
+"""Real workloads, and tuned rivals to hold Relaywood against. See docs/suite.md."""

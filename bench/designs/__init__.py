@@ -1,0 +1,1 @@
+"""Two designs for the optimiser, compared in virtual time. See journal/two-designs.md."""

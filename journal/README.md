@@ -34,6 +34,7 @@ are from the code of the time. [results.md](results.md) has the latest ones.
 
 **Learning**
 
+- [two-designs.md](two-designs.md): preconditioning at the origins or at the seal, tried on a GPT
 - [whitening.md](whitening.md), [speed-not-rate.md](speed-not-rate.md) and [weight-decay.md](weight-decay.md): the optimiser
 - [look-ahead.md](look-ahead.md): none, DANA, or a forecast for each station
 - [stale-gradients.md](stale-gradients.md): what limited the race, and four changes that took 40% off it
@@ -60,6 +61,7 @@ are from the code of the time. [results.md](results.md) has the latest ones.
 - [pinned-seeds.md](pinned-seeds.md): why seeds that once failed are no longer tests, and what replaced each
 - [unseen-scenarios.md](unseen-scenarios.md): random scenarios, what they found, and what still fails
 - [audit.md](audit.md) and [lab-network.md](lab-network.md)
+- [suite.md](suite.md): real workloads, and honest rivals
 
 ## Old words
 

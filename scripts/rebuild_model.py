@@ -14,19 +14,23 @@ import sys
 from pathlib import Path
 
 import numpy as np
+from sealed_step import Strip, take_step
 
 f32, u64 = np.float32, np.uint64
 
 
 def read_model(path):
-    """A safetensors file of `layers.K.weight` and `layers.K.bias`, as one flat vector."""
+    """A safetensors file of `layers.K.weight` and `layers.K.bias`, as one flat vector, and the
+    length of the row that each value lies in."""
     data = path.read_bytes()
     body = 8 + int.from_bytes(data[:8], "little")
     header = json.loads(data[8:body])
     layers = range(sum(name.endswith(".bias") for name in header))
     names = [f"layers.{k}.{part}" for k in layers for part in ("weight", "bias")]
     spans = [header[name]["data_offsets"] for name in names]
-    return np.concatenate([np.frombuffer(data[body + a : body + b], "<f4") for a, b in spans])
+    tensors = [np.frombuffer(data[body + a : body + b], "<f4") for a, b in spans]
+    columns = [[*header[name]["shape"], 1][1] for name in names]
+    return np.concatenate(tensors), np.repeat(columns, list(map(len, tensors)))
 
 
 def rescale(values, factor, update_id):
@@ -57,7 +61,7 @@ def sum_of(seal, updates, fragments, length):
     total, round_params = np.zeros(length, np.int64), seal["round_params"]
     for name in seal["full"] + [stale["id"] for stale in seal["down_weighted"] + seal["refused"]]:
         update = updates.pop(name, None) or sys.exit(f"{name} was sealed twice, or never accepted")
-        age = (seal["round"] - update["base"]) // fragments
+        age = max((seal["round"] - update["base"]) // fragments, update["backlog"])
         if age <= round_params["refuse_after"]:
             ratio = min(1.0, round_params["staleness_bound"] / max(age, 1))
             factor = ratio * ratio * (update["quant_step"] / round_params["scale"]["quant_step"])
@@ -67,19 +71,20 @@ def sum_of(seal, updates, fragments, length):
 
 def rebuild(folder, updates, seals):
     layout = json.loads((folder / "report.json").read_text())["layout"]
-    places = [np.concatenate([np.arange(*span) for span in fragment]) for fragment in layout]
-    weights = read_model(folder / "initial.safetensors")
-    velocity = np.zeros_like(weights)
+    weights, columns = read_model(folder / "initial.safetensors")
+    lengths = [sum(b - a for a, b in spans) for spans in layout]
+    fragments = [
+        [Strip(weights[a:b].reshape(-1, columns[a]).copy(), length) for a, b in spans]
+        for spans, length in zip(layout, lengths, strict=True)
+    ]
     for seal in seals:
-        at, step = places[seal["fragment"]], seal["step"]
-        total = sum_of(seal, updates, len(places), len(at))
-        if step:
-            gain = f32(step["rate"]) * (
-                f32(seal["round_params"]["scale"]["quant_step"]) / f32(seal["stations"])
-            )
-            kept = f32(step["momentum"]) * velocity[at]
-            velocity[at] = np.where(abs(kept) < f32(1e-20), f32(0), kept) + gain * total.astype(f32)
-            weights[at] -= velocity[at]
+        total = sum_of(seal, updates, len(layout), lengths[seal["fragment"]])
+        if seal["step"]:
+            unit = f32(seal["round_params"]["scale"]["quant_step"]) / f32(seal["stations"])
+            take_step(fragments[seal["fragment"]], seal["step"], total.astype(f32) * unit)
+    for spans, strips in zip(layout, fragments, strict=True):
+        for (a, b), strip in zip(spans, strips, strict=True):
+            weights[a:b] = strip.weights.ravel()
     return weights
 
 
@@ -88,7 +93,7 @@ def main(folder):
     accepted = len(updates)
     weights = rebuild(folder, updates, seals)
     models = sorted((folder / "models").iterdir())
-    same = sum(np.array_equal(read_model(path), weights) for path in models)
+    same = sum(np.array_equal(read_model(path)[0], weights) for path in models)
     print(f"{accepted - len(updates)} of {accepted} accepted updates are in {len(seals)} rounds")
     print(f"{same} of {len(models)} stations hold the model that they add up to")
     return 0 if models and same == len(models) else 1

@@ -67,6 +67,15 @@ groups:
           summary: "{{ $labels.instance }} has halted on bad state: {{ $labels.cause }}."
           description: It will not recover by itself. Its /health names the remedy.
 
+      - alert: RelaywoodDiverging
+        expr: max(relaywood_run_diverging) == 1
+        for: 5m
+        labels:
+          severity: page
+        annotations:
+          summary: The run's loss has exploded, or is well above its start.
+          description: The run has lowered its learning rate. `relaywood status` gives the figures.
+
       - alert: RelaywoodBitFlipped
         expr: increase(relaywood_corruptions_total[1h]) > 0
         labels:

@@ -41,6 +41,8 @@ tests:
         values: 0x120 1x60
       - series: relaywood_corruptions_total{instance="a"}
         values: 0x120 1x60
+      - series: relaywood_run_diverging{instance="a"}
+        values: 0x120 1x60
       - series: relaywood_disk_failing{instance="a"}
         values: 0x120 1x60
       - series: relaywood_updates_settled_total{instance="a",verdict="refused"}
@@ -53,4 +55,4 @@ tests:
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 170m
         exp_samples:
-          - { labels: "{}", value: 10 }
+          - { labels: "{}", value: 11 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use relaywood_optim::Sample;
+use relaywood_optim::{Rate, Sample};
 use relaywood_proto::{
     Digest, Event, File, Genesis, Keys, Lane, Link, MS, Message, Micros, Node, NodeConfig, Output,
     PublicKey, Roster, Round, Settings, Signature, Station, StationId, Trust, UpdateId, Write,
@@ -69,7 +69,7 @@ fn genesis() -> Genesis {
         norm_bound: NORM_BOUND,
         round_ms: Some(100),
         council_size: Some(1),
-        ..Settings::new(&weights, &shapes, &roster, 0.1, 600.0)
+        ..Settings::new(&weights, &shapes, &roster, Rate::Sgd(0.1), 600.0)
     };
     Genesis::new("fuzz".into(), settings, roster, &weights, |_| true)
 }

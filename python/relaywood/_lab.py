@@ -105,7 +105,7 @@ class Station:
         lab.receive_weights(model)
 
     def step(self, gradients: list[Tensor | None], loss: float) -> None:
-        self._model.add_weight_decay(gradients, int(os.environ["WORLD_SIZE"]))
+        self._model.add_weight_decay(gradients)
         parts = [torch.tensor([loss, self._rows])]
         for trained, gradient in zip(self._model.trained, gradients, strict=True):
             dense = torch.zeros_like(trained.parameter) if gradient is None else gradient.to_dense()

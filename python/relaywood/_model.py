@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import hashlib
 import json
-import math
 import os
 from collections.abc import Iterable
 from dataclasses import dataclass
@@ -27,6 +26,7 @@ class Trained:
     #: Its keys in the `state_dict`. A tied parameter has several.
     names: list[str]
     parameter: nn.Parameter
+    rate: float
     weight_decay: float
 
 
@@ -59,8 +59,11 @@ class Model:
             if not (parameter.requires_grad and parameter in groups):
                 self.frozen[min(keys)] = parameter
             elif parameter.is_floating_point():
-                decay = float(groups[parameter]["weight_decay"])
-                self.trained.append(Trained(sorted(keys), parameter, decay))
+                group = groups[parameter]
+                # A scheduler that was built first has already scaled `lr`.
+                rate = float(group.get("initial_lr", group["lr"]))
+                decay = float(group["weight_decay"])
+                self.trained.append(Trained(sorted(keys), parameter, rate, decay))
             else:
                 raise TypeError(f"{keys[0]} is {parameter.dtype}; Relaywood trains real numbers")
         if not self.trained:
@@ -69,8 +72,7 @@ class Model:
     def describe(self) -> str:
         """All that must be the same at every station, as a run's settings hold it."""
         groups = self.optimizer.param_groups
-        # A scheduler that was built first has already scaled `lr`.
-        rate = max(float(group.get("initial_lr", group["lr"])) for group in groups)
+        rate = max(trained.rate for trained in self.trained)
         notes = {"the optimizer": type(self.optimizer).__name__, "lr": f"{rate:g}"}
         if isinstance(self.optimizer, torch.optim.SGD):
             momentum, dampening = groups[0]["momentum"], groups[0]["dampening"]
@@ -84,7 +86,15 @@ class Model:
         for name, tensor in self.frozen.items():
             notes[f"the checksum of frozen {name}"] = _checksum(tensor)
         tensors = [
-            {"name": t.names[0], "shape": list(t.parameter.shape), "aliases": t.names[1:]}
+            {
+                "name": t.names[0],
+                "shape": list(t.parameter.shape),
+                "aliases": t.names[1:],
+                "group": {
+                    "rate_share": t.rate / rate if rate else 1.0,
+                    "weight_decay": t.weight_decay if self.decoupled else 0.0,
+                },
+            }
             for t in self.trained
         ]
         return json.dumps({"tensors": tensors, "notes": notes, "rate": rates})
@@ -93,17 +103,14 @@ class Model:
         """Writes the whole `state_dict`, marked so that a run can be founded from it."""
         save_tensors(self.module.state_dict(), path, {"relaywood": self.describe()})
 
-    def add_weight_decay(self, gradients: list[Tensor | None], stations: int) -> None:
-        """Adds the pull of weight decay to the gradients, in place."""
+    def add_weight_decay(self, gradients: list[Tensor | None]) -> None:
+        """Adds SGD's or Adam's L2 penalty to the gradients. AdamW's is part of the sealed step."""
+        if self.decoupled:
+            return
         for index, (trained, gradient) in enumerate(zip(self.trained, gradients, strict=True)):
-            if gradient is None or not trained.weight_decay or not gradient.numel():
-                continue
-            gradients[index] = gradient = _plain(gradient)
-            decay = trained.weight_decay
-            if self.decoupled:
-                # AdamW weighs the decay against the size of the whole cluster's gradient.
-                decay *= float(gradient.norm()) / math.sqrt(gradient.numel() * stations)
-            gradient.add_(trained.parameter.detach().cpu(), alpha=decay)
+            if gradient is not None and trained.weight_decay:
+                weights = trained.parameter.detach().cpu()
+                gradients[index] = _plain(gradient).add_(weights, alpha=trained.weight_decay)
 
     def buffers(self) -> dict[str, Tensor]:
         """The entries of the `state_dict` that are not parameters."""

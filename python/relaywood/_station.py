@@ -59,8 +59,8 @@ class Station:
                 model.restore_buffers(self._buffers)
             self._save_buffers()
             self._wait("the run's model", lambda: self._read() or self._read_final())
-            self._stations = self.status().stations
-            if self._stations > 1 and any(n.endswith("running_mean") for n in model.buffers()):
+            has_peers = self.status().stations > 1
+            if has_peers and any(n.endswith("running_mean") for n in model.buffers()):
                 log.warning(
                     "BatchNorm's statistics follow this station's data alone. For the final model,"
                     " give every station's %s to relaywood.average_buffers",
@@ -90,7 +90,7 @@ class Station:
     def _submit(
         self, reading: _native.Reading, gradients: list[Tensor | None], loss: float
     ) -> None:
-        self._model.add_weight_decay(gradients, self._stations)
+        self._model.add_weight_decay(gradients)
         arrays = [
             trained.parameter.numel() if gradient is None else as_array(gradient)
             for trained, gradient in zip(self._model.trained, gradients, strict=True)

@@ -160,7 +160,7 @@ impl Found {
             name: self.name.clone().unwrap_or(folder_name),
             stations: self.cards.load()?,
             weights: self.weights.clone().map_or_else(|| self.write_mlp(scratch.path()), Ok)?,
-            sync_rate: self.rate.or(self.weights.is_none().then_some(0.1)),
+            sgd_rate: self.rate.or(self.weights.is_none().then_some(0.1)),
             planned_s: self.duration.as_secs_f32(),
         };
         let operator = Operator::found(folder, founding, |settings| {

@@ -97,6 +97,7 @@ fn summary(out: &mut dyn Write, overview: &Overview, url: &str) -> io::Result<()
     let (elapsed, planned) = (duration(overview.elapsed_s), duration(overview.planned_s.into()));
     writeln!(out, "run\t{run}: {elapsed} of {planned}, as seen from station {station} ({url})")?;
     overview.ailment.iter().try_for_each(|why| writeln!(out, "WARNING\tthere, {why}"))?;
+    overview.diverging.iter().try_for_each(|how| writeln!(out, "WARNING\t{how}"))?;
     if !overview.complete {
         writeln!(out, "WARNING\tsome stations' notes have yet to arrive, so they seem silent")?;
     }

@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use relaywood_optim::Rate;
 use relaywood_proto::{Roster, Settings};
 use relaywood_station::deploy::Architecture;
 use relaywood_task::{Dataset, Mlp, Synthetic, Task, shard_path};
@@ -56,7 +57,13 @@ impl Workload {
         Ok(match self {
             Workload::BuiltIn { shape, .. } => Settings {
                 model: format!("an MLP with hidden layers {:?}", model.hidden),
-                ..Settings::new(weights, &shape.mlp().shapes(), roster, model.lr, planned_s)
+                ..Settings::new(
+                    weights,
+                    &shape.mlp().shapes(),
+                    roster,
+                    Rate::Sgd(model.lr),
+                    planned_s,
+                )
             },
             Workload::Script { architecture, .. } => {
                 let rate = architecture.rate.context("the script's model names no rate")?;

@@ -3,6 +3,7 @@
 use multiversion::multiversion;
 
 use crate::spread;
+use crate::vector::widen;
 
 /// 2³² over the golden ratio. Its multiples are spread evenly, from one value or step to the next.
 const GOLDEN: u32 = 0x9e37_79b9;
@@ -52,10 +53,6 @@ fn add_dithered(bits: &mut [u16], terms: &[f32], dither: u32) {
         let sum = (widen(*bits) + term).to_bits();
         *bits = (sum.wrapping_add(dither >> 16) >> 16) as u16;
     }
-}
-
-fn widen(bits: u16) -> f32 {
-    f32::from_bits(u32::from(bits) << 16)
 }
 
 #[cfg(test)]

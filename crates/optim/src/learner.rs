@@ -1,22 +1,17 @@
 //! A station's side of learning: where to take gradients, and how they become an update.
 
+use std::ops::Range;
+
 use multiversion::multiversion;
 use serde::{Deserialize, Serialize};
 
 use crate::accumulator::Accumulator;
-use crate::look::{Look, Outlook};
-use crate::vector::{nearest, norm};
-use crate::{Params, Step, spread};
+use crate::vector::{distance, nearest, norm, sum_pairs};
+use crate::{Outlook, Recipe, spread};
 
-/// Past the first layer, inputs beyond this many add less and less to the L2 penalty.
-const WIDE: f32 = 64.0;
-/// Features with a smaller mean square than this add less to it too.
-const FAINT: f32 = 0.5;
-/// The rounding error is kept in a byte, in this part of a grid step.
+/// The rounding error is kept in a byte, in this part of a quantisation step.
 const ERROR_UNIT: f32 = 1.0 / 254.0;
-/// A gradient shows only one direction of the curvature, so its change is counted a little over.
-const REVISION_GAIN: f32 = 1.3;
-/// The logarithms of the smallest and the largest [`revision`].
+/// The logarithms of the smallest and the largest [`Recipe::revision_factor`].
 const LEAST_REVISION: f32 = -2.0;
 const MOST_REVISION: f32 = 1.0;
 
@@ -29,70 +24,91 @@ pub struct Scale {
     pub clip: f32,
 }
 
-/// What to multiply a gradient by, if its `loss` has changed by `change` while it was being computed.
-///
-/// The model seldom goes just where a slow station forecast. If it has already moved in the
-/// station's favour, the old gradient would push it too far, and it would swing to and fro. A loss
-/// that tails off exponentially changes its gradient in step with itself, so that much of the
-/// staleness can be undone with no second pass. It is 1 if the loss is unknown or not positive.
-pub fn revision(change: f32, loss: f32) -> f32 {
-    let relative = REVISION_GAIN * change / loss;
-    if loss > 0.0 && relative.is_finite() {
-        relative.clamp(LEAST_REVISION, MOST_REVISION).exp()
-    } else {
-        1.0
+impl Recipe {
+    /// What to multiply a gradient by, if its `loss` has changed by `change` while it was being computed.
+    ///
+    /// The model seldom goes just where a slow station forecast. If it has already moved in the
+    /// station's favour, the old gradient would push it too far, and it would swing to and fro. This
+    /// is delay compensation as in DC-ASGD, with the gradient's outer product over the loss for the
+    /// curvature. It is 1 if the loss is unknown or not positive.
+    pub fn revision_factor(&self, change: f32, loss: f32) -> f32 {
+        let relative = self.revision * change / loss;
+        if loss > 0.0 && relative.is_finite() {
+            relative.clamp(LEAST_REVISION, MOST_REVISION).exp()
+        } else {
+            1.0
+        }
     }
 }
 
 /// One station's work on one fragment since its last update.
 #[derive(Clone, Debug)]
 pub struct Learner {
+    recipe: Recipe,
     gradient_sum: Accumulator,
     steps: u32,
     rounding_error: Vec<i8>,
     norm: f32,
-    /// The sealed state that was last looked at, which says how to finish an update.
-    seen: Option<Look>,
+    /// What each strip's gradient is multiplied by, as of the last look.
+    boosts: Vec<(Range<usize>, f32)>,
+    /// The point last looked at, and the sweeps sealed by then. A compact learner keeps none.
+    looked: Option<(Vec<f32>, u64)>,
 }
 
 impl Learner {
     /// A learner for a fragment of `len` parameters.
-    pub fn new(len: usize) -> Self {
-        let (gradient_sum, rounding_error) = (Accumulator::Exact(vec![0.0; len]), vec![0; len]);
-        Self { gradient_sum, steps: 0, rounding_error, norm: 0.0, seen: None }
-    }
-
-    /// A learner that takes three bytes a parameter, not five, and adds up less exactly.
-    pub fn compact(len: usize) -> Self {
-        let gradient_sum = Accumulator::Compact { bits: vec![0; len], dither: 0 };
-        Self { gradient_sum, rounding_error: vec![0; len], ..Self::new(0) }
-    }
-
-    /// Takes up a newer sealed state, and so lets go of the last one.
-    pub fn follow(&mut self, params: &Params, step: Step) {
-        if let Some(look) = &mut self.seen {
-            look.follow(params, step);
+    pub fn new(len: usize, recipe: Recipe) -> Self {
+        Self {
+            recipe,
+            gradient_sum: Accumulator::Exact(vec![0.0; len]),
+            steps: 0,
+            rounding_error: vec![0; len],
+            norm: 0.0,
+            boosts: Vec::new(),
+            looked: None,
         }
     }
 
-    /// Writes the weights at which the trainer should take its next gradient: where the model
-    /// will be when that gradient takes effect, and a little further.
-    ///
-    /// A slow or distant station so looks further ahead than a quick or central one.
-    pub fn look_ahead(&mut self, outlook: &Outlook, weights_out: &mut [f32]) {
-        self.seen = Some(Look::take(outlook, self.seen.take(), weights_out));
+    /// A learner that takes three bytes a parameter, not nine, and adds up less exactly.
+    pub fn compact(len: usize, recipe: Recipe) -> Self {
+        let gradient_sum = Accumulator::Compact { bits: vec![0; len], dither: 0 };
+        Self { gradient_sum, rounding_error: vec![0; len], ..Self::new(0, recipe) }
     }
 
-    /// This fragment's part of the change in a step's loss, from where its `gradient` was taken to
-    /// where it would be taken now if steps took no time. See [`revision`].
+    /// Writes the weights at which the trainer should take its next gradient.
+    ///
+    /// Looking ahead magnifies whatever a message does to the model, so each point is kept within
+    /// the norm bound of the last.
+    pub fn look_ahead(&mut self, outlook: &Outlook, weights_out: &mut [f32]) {
+        self.boosts = outlook.params.boosts();
+        if matches!(self.gradient_sum, Accumulator::Compact { .. }) {
+            // A sealed step takes up to half of the bound, and two forecasts may point opposite ways.
+            return outlook.forecast(&self.recipe, outlook.most_move / 4.0, weights_out);
+        }
+        outlook.forecast(&self.recipe, f32::INFINITY, weights_out);
+        let first = || (weights_out.to_vec(), outlook.sealed_sweeps);
+        let (last, sealed_sweeps) = self.looked.get_or_insert_with(first);
+        let seals = outlook.sealed_sweeps.abs_diff(*sealed_sweeps).max(1);
+        let share = 0.99 * outlook.most_move * seals as f32 / distance(weights_out, last);
+        if share < 1.0 {
+            let pairs = weights_out.iter_mut().zip(&*last);
+            pairs.for_each(|(next, last)| *next = last + share * (*next - last));
+        }
+        last.copy_from_slice(weights_out);
+        *sealed_sweeps = outlook.sealed_sweeps;
+    }
+
+    /// This fragment's part of the change in a step's loss, to first order, from where its `gradient`
+    /// was taken to where it would be taken now if steps took no time.
     pub fn loss_change(&self, outlook: &Outlook, gradient: &[f32]) -> f32 {
         // In less than a sweep there is seldom any news.
-        let Some(seen) = self.seen.as_ref().filter(|_| outlook.step_sweeps > 1.0) else {
+        let Some((then, _)) = self.looked.as_ref().filter(|_| outlook.step_sweeps > 1.0) else {
             return 0.0;
         };
-        let mut point = vec![0.0; gradient.len()];
-        Look::take(&Outlook { step_sweeps: 0.0, ..*outlook }, None, &mut point);
-        seen.loss_change(gradient, &point)
+        let mut now = vec![0.0; gradient.len()];
+        Outlook { step_sweeps: 0.0, ..*outlook }.forecast(&self.recipe, f32::INFINITY, &mut now);
+        let along = |point: &[f32]| sum_pairs(gradient, point, |g, w| f64::from(g * w));
+        (along(&now) - along(then)) as f32
     }
 
     /// Takes the gradient of a trainer step. One that is not finite is ignored.
@@ -123,7 +139,9 @@ impl Learner {
     pub fn flush(&mut self, weight: f32, scale: Scale, cap: f32) -> Vec<i32> {
         let steps = std::mem::take(&mut self.steps).max(1) as f32;
         let mut sum = self.gradient_sum.take();
-        self.penalise_and_precondition(&mut sum, steps);
+        for (strip, boost) in &self.boosts {
+            sum[strip.clone()].iter_mut().for_each(|value| *value *= boost);
+        }
         let length = norm(&sum) as f32 / steps;
         if length.is_finite() {
             self.norm += 0.5 * (length - self.norm);
@@ -138,28 +156,6 @@ impl Learner {
             update.iter_mut().for_each(|value| *value = (f64::from(*value) * shrink) as i32);
         }
         update
-    }
-
-    fn penalise_and_precondition(&self, sum: &mut [f32], steps: f32) {
-        let Some(Look { weights, preconditioner, step, .. }) = &self.seen else { return };
-        // Faint features need large weights to have the same effect.
-        let strength =
-            preconditioner.input_energy().map_or(1.0, |energy| (energy / FAINT).min(1.0));
-        for (strip, inputs) in preconditioner.strips() {
-            // More features give more ways to overfit. A wider hidden layer gives far fewer.
-            let inputs = inputs as f32;
-            let counted = if strip.start == 0 {
-                inputs * strength
-            } else {
-                inputs.min((WIDE * inputs).sqrt())
-            };
-            let decay = steps * step.decay_per_input * counted;
-            if decay != 0.0 {
-                let pairs = sum[strip.clone()].iter_mut().zip(&weights[strip]);
-                pairs.for_each(|(sum, w)| *sum += decay * w);
-            }
-        }
-        preconditioner.apply(sum);
     }
 
     /// Turns the sum into integers. What rounding drops goes into the next update.

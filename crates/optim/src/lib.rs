@@ -1,25 +1,31 @@
-//! How Relaywood learns. No I/O, no clock and no randomness.
+//! Relaywood's optimiser: Shampoo on the sealed sums, with a DANA-style look-ahead.
+//! It has no I/O, no clock and no randomness.
 //!
-//! - Every station applies each seal's [`Step`] to its copy of a fragment's [`Params`].
-//! - A [`Learner`] tells the trainer where to take gradients, and turns them into updates.
-//! - A [`Survey`] sums up one sample from each station, and from it the leader picks every setting
-//!   with the functions in [`tune`].
+//! - A [`Learner`] tells a trainer where to take gradients, and quantises them into updates.
+//! - The leader chooses each round's [`Step`] with the functions in [`tune`], from the user's
+//!   [`Optimizer`], the [`Recipe`] and a [`Survey`] of the stations.
+//! - Every station applies that step and the round's sum to its copy of a fragment's [`Params`], and
+//!   gets the same bits.
 
 mod accumulator;
+mod divergence;
 mod learner;
 mod look;
 mod matrix;
 mod params;
 mod preconditioner;
+mod recipe;
 pub mod spread;
 mod strips;
 mod survey;
 pub mod tune;
 mod vector;
 
-pub use learner::{Learner, Scale, revision};
+pub use divergence::Diverging;
+pub use learner::{Learner, Scale};
 pub use look::{Heard, Outlook};
-pub use params::{Params, Step};
+pub use params::{Damping, Params, Step};
+pub use recipe::{Group, Optimizer, Rate, Recipe};
 pub use strips::{Strip, deal};
 pub use survey::{Sample, Survey};
 pub use tune::Conditions;

@@ -1,85 +1,126 @@
-//! Small dense matrices whose arithmetic gives the same bits on every CPU.
+//! Dense matrix arithmetic that gives the same bits on every CPU.
 //!
 //! A library would pick its order of additions, and whether to fuse them, by the CPU it finds.
 
 use multiversion::multiversion;
 
-/// Columns of a product that stay in registers while they are summed.
-const TILE: usize = 32;
+/// The rows and columns of a product that stay in registers while they are summed.
+const TILE_ROWS: usize = 4;
+pub(crate) const TILE_COLUMNS: usize = 16;
 
-/// Row-major, with at least one column.
-#[derive(Clone, Debug, PartialEq)]
-pub(crate) struct Matrix {
-    pub(crate) columns: usize,
-    pub(crate) values: Vec<f32>,
+/// A matrix that lies in a slice, with its rows and its columns these `strides` apart.
+#[derive(Clone, Copy)]
+pub(crate) struct Matrix<'a> {
+    values: &'a [f32],
+    shape: [usize; 2],
+    strides: [usize; 2],
 }
 
-impl Matrix {
-    pub(crate) fn zeros(rows: usize, columns: usize) -> Self {
-        Self { columns, values: vec![0.0; rows * columns] }
+impl<'a> Matrix<'a> {
+    /// The matrix whose rows follow each other in `values`.
+    pub fn new(values: &'a [f32], columns: usize) -> Self {
+        Self { values, shape: [values.len() / columns, columns], strides: [columns, 1] }
     }
 
-    pub(crate) fn rows(&self) -> std::slice::ChunksExact<'_, f32> {
-        self.values.chunks_exact(self.columns)
-    }
-
-    pub(crate) fn transposed(&self) -> Self {
-        let values = (0..self.columns).flat_map(|column| self.rows().map(move |row| row[column]));
-        Self { columns: self.rows().len(), values: values.collect() }
-    }
-
-    /// `self × other`. Each entry adds up its terms from first to last.
-    pub(crate) fn times(&self, other: &Self) -> Self {
-        multiply(self, other)
-    }
-
-    /// `scale × self + shift × identity`, for a square matrix.
-    pub(crate) fn affine(mut self, scale: f32, shift: f32) -> Self {
-        self.values.iter_mut().for_each(|value| *value *= scale);
-        self.values.iter_mut().step_by(self.columns + 1).for_each(|value| *value += shift);
-        self
-    }
-
-    pub(crate) fn trace(&self) -> f32 {
-        self.values.iter().step_by(self.columns + 1).sum()
-    }
-
-    /// The inverse of a positive definite matrix, by Gauss-Jordan elimination in place.
-    pub(crate) fn inverse(mut self) -> Self {
-        let size = self.columns;
-        for at in 0..size {
-            let pivot = std::mem::replace(&mut self.values[at * size + at], 1.0);
-            let scaled: Vec<f32> =
-                self.values[at * size..][..size].iter().map(|v| v / pivot).collect();
-            for row in self.values.chunks_exact_mut(size) {
-                let factor = std::mem::take(&mut row[at]);
-                add_scaled(row, -factor, &scaled);
-            }
-            self.values[at * size..][..size].copy_from_slice(&scaled);
+    pub fn rows(self, first: usize, count: usize) -> Self {
+        Self {
+            values: &self.values[first * self.strides[0]..],
+            shape: [count, self.shape[1]],
+            ..self
         }
-        self
+    }
+
+    pub fn columns(self, first: usize, count: usize) -> Self {
+        self.transposed().rows(first, count).transposed()
+    }
+
+    pub fn transposed(self) -> Self {
+        let (shape, strides) = ([self.shape[1], self.shape[0]], [self.strides[1], self.strides[0]]);
+        Self { shape, strides, ..self }
+    }
+
+    /// The columns in bands of `N`, each band row by row. The last is filled up with zeros.
+    #[inline(always)]
+    fn bands<const N: usize>(self) -> Vec<[f32; N]> {
+        let [rows, columns] = self.shape;
+        let mut bands = vec![[0.0; N]; rows * columns.div_ceil(N)];
+        for (band, first) in bands.chunks_mut(rows).zip((0..columns).step_by(N)) {
+            let width = N.min(columns - first);
+            for (row, out) in band.iter_mut().enumerate() {
+                let from = &self.values[row * self.strides[0] + first * self.strides[1]..];
+                match from.first_chunk().filter(|_| width == N && self.strides[1] == 1) {
+                    Some(whole) => *out = *whole,
+                    None => (0..width).for_each(|at| out[at] = from[at * self.strides[1]]),
+                }
+            }
+        }
+        bands
+    }
+
+    /// `selfᵀ × self`.
+    pub fn gram(self) -> Vec<f32> {
+        let size = self.shape[1];
+        let mut out = vec![0.0; size * size];
+        // It is symmetric, so only the tiles that reach the upper triangle are worked out.
+        multiply_tiles(self.transposed(), self, &mut out, size, true);
+        for row in TILE_COLUMNS..size {
+            let before = row - row % TILE_COLUMNS;
+            (0..before).for_each(|column| out[row * size + column] = out[column * size + row]);
+        }
+        out
     }
 }
 
-#[multiversion(targets("x86_64+avx2"))]
-fn multiply(left: &Matrix, right: &Matrix) -> Matrix {
-    let mut product = Matrix::zeros(left.rows().len(), right.columns);
-    for (row, out) in left.rows().zip(product.values.chunks_exact_mut(right.columns)) {
-        let (tiles, rest) = out.as_chunks_mut::<TILE>();
-        for (tile, out) in tiles.iter_mut().enumerate() {
-            let mut sums = [0.0; TILE];
-            for (&factor, terms) in row.iter().zip(right.rows()) {
-                add_scaled(&mut sums, factor, &terms.as_chunks::<TILE>().0[tile]);
-            }
-            *out = sums;
-        }
-        if !rest.is_empty() {
-            for (&factor, terms) in row.iter().zip(right.rows()) {
-                add_scaled(rest, factor, terms.as_chunks::<TILE>().1);
+/// Writes `left × right` to `out`, whose rows are `out_stride` apart. Each entry adds up its terms from
+/// first to last.
+pub(crate) fn multiply(left: Matrix, right: Matrix, out: &mut [f32], out_stride: usize) {
+    multiply_tiles(left, right, out, out_stride, false);
+}
+
+#[multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
+fn multiply_tiles(left: Matrix, right: Matrix, out: &mut [f32], out_stride: usize, upper: bool) {
+    let ([rows, terms], columns) = (left.shape, right.shape[1]);
+    let (lefts, rights) = (left.transposed().bands::<TILE_ROWS>(), right.bands::<TILE_COLUMNS>());
+    for (right, first) in rights.chunks(terms).zip((0..columns).step_by(TILE_COLUMNS)) {
+        let width = TILE_COLUMNS.min(columns - first);
+        let rows = if upper { first + width } else { rows };
+        for (left, top) in lefts.chunks(terms).zip((0..rows).step_by(TILE_ROWS)) {
+            for (row, sums) in (top..rows).zip(&tile(left, right)) {
+                out[row * out_stride + first..][..width].copy_from_slice(&sums[..width]);
             }
         }
     }
-    product
+}
+
+#[inline(always)]
+fn tile(
+    left: &[[f32; TILE_ROWS]],
+    right: &[[f32; TILE_COLUMNS]],
+) -> [[f32; TILE_COLUMNS]; TILE_ROWS] {
+    // With a variable for each row, the compiler keeps the sums in registers.
+    let [mut a, mut b, mut c, mut d] = [[0.0; TILE_COLUMNS]; TILE_ROWS];
+    for (factors, terms) in left.iter().zip(right) {
+        add_scaled(&mut a, factors[0], terms);
+        add_scaled(&mut b, factors[1], terms);
+        add_scaled(&mut c, factors[2], terms);
+        add_scaled(&mut d, factors[3], terms);
+    }
+    [a, b, c, d]
+}
+
+/// Inverts a positive definite matrix of `size` rows, by Gauss-Jordan elimination in place.
+#[multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
+pub(crate) fn invert(matrix: &mut [f32], size: usize) {
+    let mut scaled = vec![0.0; size];
+    for at in 0..size {
+        let pivot = std::mem::replace(&mut matrix[at * size + at], 1.0);
+        scaled.iter_mut().zip(&matrix[at * size..]).for_each(|(out, value)| *out = value / pivot);
+        for row in matrix.chunks_exact_mut(size) {
+            let factor = std::mem::take(&mut row[at]);
+            add_scaled(row, -factor, &scaled);
+        }
+        matrix[at * size..][..size].copy_from_slice(&scaled);
+    }
 }
 
 #[inline(always)]
@@ -91,12 +132,30 @@ fn add_scaled(sums: &mut [f32], factor: f32, terms: &[f32]) {
 mod tests {
     use super::*;
 
+    fn values(len: usize) -> Vec<f32> {
+        (0..len).map(|at| (at * at % 17) as f32 / 7.0).collect()
+    }
+
+    #[test]
+    fn a_product_of_any_shape_adds_its_terms_in_order() {
+        for (rows, row_len, first, width) in [(1, 1, 0, 1), (7, 40, 3, 37), (9, 64, 16, 32)] {
+            let matrix = values(rows * row_len);
+            let gram = Matrix::new(&matrix, row_len).columns(first, width).gram();
+            for (at, entry) in gram.iter().enumerate() {
+                let term = |row: &[f32]| row[first + at / width] * row[first + at % width];
+                assert_eq!(*entry, matrix.chunks(row_len).map(term).sum::<f32>());
+            }
+        }
+    }
+
     #[test]
     fn the_inverse_undoes_a_badly_conditioned_matrix() {
-        let values = (0..5 * 40).map(|at| (at * at % 17) as f32 / 8.0).collect();
-        let rows = Matrix { columns: 40, values };
-        let matrix = rows.transposed().times(&rows).affine(1.0, 0.05);
-        let error = matrix.clone().inverse().times(&matrix).affine(1.0, -1.0);
-        assert!(error.values.iter().all(|value| value.abs() < 0.03), "{error:?}");
+        let mut matrix = Matrix::new(&values(200), 40).gram();
+        matrix.iter_mut().step_by(41).for_each(|value| *value += 0.05);
+        let (mut inverse, mut product) = (matrix.clone(), vec![0.0; 1600]);
+        invert(&mut inverse, 40);
+        multiply(Matrix::new(&inverse, 40), Matrix::new(&matrix, 40), &mut product, 40);
+        product.iter_mut().step_by(41).for_each(|value| *value -= 1.0);
+        assert!(product.iter().all(|error| error.abs() < 0.03), "{product:?}");
     }
 }

@@ -1,72 +1,159 @@
 //! A fragment's sealed state, and the one deterministic step that changes it.
 
+use std::ops::Range;
 use std::sync::Arc;
 
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 
-use crate::preconditioner::Preconditioner;
-use crate::spread;
+use crate::preconditioner::{Aim, Preconditioner, blend};
 use crate::tune::Progress;
-use crate::vector::{flush, sum_pairs};
+use crate::vector::{distance, narrow, norm};
+use crate::{Diverging, Group, Optimizer, Strip, spread};
 
-/// What a seal tells every station to do with the round's mean update. The default does nothing.
+/// A tensor with fewer inputs than this, such as a bias, moves as if it had this many.
+const FEWEST_INPUTS: usize = 32;
+
+/// Sums of the squares of gradients up to this size cannot overflow.
+const LARGEST: f32 = 1e12;
+
+/// What is added to the eigenvalues of a preconditioner's statistics, as a share of their mean.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Damping {
+    /// For the covariance of a layer's inputs.
+    pub inputs: f32,
+    /// For the covariance of its outputs.
+    pub outputs: f32,
+    /// For the second moments of its rows.
+    pub rows: f32,
+}
+
+impl Default for Damping {
+    fn default() -> Self {
+        Self { inputs: 1.0, outputs: 1.0, rows: 1.0 }
+    }
+}
+
+/// What a seal tells every station to do with the round's mean update. The default moves nothing.
 ///
-/// Only the rate and the momentum touch the weights. The rest shapes the updates still to come.
+/// Each `share` is the weight that a running average gives to this round.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Step {
-    /// How much of the mean update joins the velocity.
-    pub rate: f32,
-    /// How much of the velocity survives the round.
-    pub momentum: f32,
-    /// How much of the preconditioning's covariance to replace by this round's. Mostly zero.
-    pub refresh: f32,
-    /// Stations look this many sweeps beyond where their work will land, which damps oscillation.
-    pub foresight: f32,
-    /// How much of the velocity's trend survives the round. At zero no trend is kept.
-    pub trend_momentum: f32,
-    /// The L2 penalty on a tensor, for each of its inputs.
-    pub decay_per_input: f32,
-    /// The tuner's memory. It rides in the seal so that it survives a change of leader.
+    /// The root mean square of a tensor's move, before the tensor's own share of the rate.
+    pub length: f32,
+    /// For a user of SGD: no direction moves by more than this many times its gradient. The length
+    /// is then only a limit, and is in units of 1 / √inputs.
+    pub most_gain: Option<f32>,
+    /// The share of itself that a tensor with a weight decay of 1 loses.
+    pub decay: f32,
+    /// For the momentum.
+    pub momentum_share: f32,
+    /// The share of the mean update that is then mixed into the momentum, for this step alone.
+    pub nesterov: f32,
+    /// For the preconditioner's statistics.
+    pub statistics_share: f32,
+    /// For the sealed weights, which are an average of the iterates.
+    pub average_share: f32,
+    /// Whether the preconditioner's inverses are worked out again.
+    pub refresh: bool,
+    /// The preconditioner's damping.
+    pub damping: Damping,
+    /// The schedule's memory. It rides in the seal so that it survives a change of leader.
     pub(crate) progress: Progress,
 }
 
 impl Step {
-    /// How far a mean update of unit length moves the weights in the end, momentum included.
-    ///
-    /// The velocity is kept as a distance, so if `reach × |mean update|` is within a bound in
-    /// every round, so is every single move, however the rate and momentum vary.
-    pub fn reach(&self) -> f32 {
-        self.rate / (1.0 - self.momentum)
-    }
-
-    /// The same step with its reach multiplied by `factor`.
-    pub fn slowed(self, factor: f32) -> Self {
-        let progress = Progress { rate: self.progress.rate * factor, ..self.progress };
-        Self { rate: self.rate * factor, progress, ..self }
-    }
-
     /// Whether the step is safe to apply.
     pub fn is_sane(&self) -> bool {
-        let Progress { age, refreshed_at, rate, participation, usual_participation } =
-            self.progress;
-        let own = [self.reach(), self.foresight, self.decay_per_input];
-        let mut amounts =
-            own.into_iter().chain([age, refreshed_at, rate, participation, usual_participation]);
-        (0.0..1.0).contains(&self.momentum)
-            && (0.0..1.0).contains(&self.trend_momentum)
-            && (0.0..=1.0).contains(&self.refresh)
-            && amounts.all(|amount| amount.is_finite() && amount >= 0.0)
+        let amounts = [self.length, self.most_gain.unwrap_or(0.0), self.decay];
+        let shares =
+            [self.momentum_share, self.nesterov, self.statistics_share, self.average_share];
+        let Damping { inputs, outputs, rows } = self.damping;
+        amounts.iter().all(|amount| amount.is_finite() && *amount >= 0.0)
+            && shares.iter().all(|share| (0.0..=1.0).contains(share))
+            && [inputs, outputs, rows].iter().all(|damping| (1e-6..=1e6).contains(damping))
+            && self.progress.is_sane()
     }
+
+    /// The share of its rate that the run is keeping to, because its loss has risen. Normally 1.
+    pub fn rate_share(&self) -> f32 {
+        self.progress.divergence.rate_share()
+    }
+
+    /// How high the loss is, if it has exploded or is well above its start.
+    pub fn diverging(&self) -> Option<Diverging> {
+        self.progress.divergence.diverging()
+    }
+}
+
+/// A strip as the optimiser sees it.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct Part {
+    /// Its place in the fragment, and that of its statistics.
+    pub values: Range<usize>,
+    pub statistics: Range<usize>,
+    pub preconditioner: Preconditioner,
+    group: Group,
+}
+
+impl Part {
+    /// Reads `[rows, columns, rate_share, weight_decay]` for each strip, unless those make no sense
+    /// or do not add up to `len`.
+    fn all(description: &[f32], len: usize) -> Option<Vec<Part>> {
+        let (strips, []) = description.as_chunks::<4>() else { return None };
+        let (mut values, mut statistics) = (0..0, 0..0);
+        let part = |&[rows, columns, rate_share, weight_decay]: &[f32; 4]| {
+            let shape = [rows as usize, columns as usize];
+            let size = shape[0].checked_mul(shape[1]).filter(|size| (1..=len).contains(size))?;
+            let preconditioner = Preconditioner::new(shape, len);
+            values = values.end..values.end + size;
+            statistics = statistics.end..statistics.end + preconditioner.statistics_len();
+            let (values, statistics) = (values.clone(), statistics.clone());
+            let group = Group { rate_share, weight_decay };
+            group.is_sane().then_some(Part { values, statistics, preconditioner, group })
+        };
+        let parts: Vec<Part> = strips.iter().map(part).collect::<Option<_>>()?;
+        (parts.last().map_or(0, |last| last.values.end) == len).then_some(parts)
+    }
+
+    pub fn aim(&self, step: &Step, statistics: &[f32]) -> Aim {
+        let share = self.group.rate_share;
+        match step.most_gain {
+            None => Aim { length: share * step.length, most_gain: f32::INFINITY },
+            Some(gain) => Aim {
+                length: step.length
+                    / (self.preconditioner.columns.max(FEWEST_INPUTS) as f32).sqrt(),
+                most_gain: share * gain / Preconditioner::boost(statistics),
+            },
+        }
+    }
+
+    fn decay(&self, step: &Step) -> f32 {
+        (step.decay * self.group.rate_share * self.group.weight_decay).min(1.0)
+    }
+}
+
+/// What the last step did. It only guides the look-ahead, so it is neither sealed nor saved.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct LastStep {
+    /// What it took off the iterate, in bf16.
+    pub moves: Vec<u16>,
+    /// What it multiplied each strip's direction by.
+    pub scales: Vec<f32>,
 }
 
 /// One fragment's sealed state. It is the same at every station, bit for bit.
 #[derive(Clone, Debug)]
 pub struct Params {
-    pub(crate) weights: Arc<Vec<f32>>,
-    pub(crate) velocity: Arc<Vec<f32>>,
-    pub(crate) preconditioner: Arc<Preconditioner>,
-    /// The velocity's recent change, or empty. It only guides the look-ahead, so it is not sealed.
-    pub(crate) trend: Vec<f32>,
+    /// The point that the optimiser has reached.
+    pub(crate) iterate: Vec<f32>,
+    /// A running average of the iterate, or empty if the run keeps none.
+    average: Vec<f32>,
+    momentum: Vec<f32>,
+    pub(crate) statistics: Vec<f32>,
+    /// The strips, as floats so that all of the state is tensors.
+    description: Arc<[f32]>,
+    pub(crate) parts: Arc<[Part]>,
+    pub(crate) last: LastStep,
 }
 
 impl PartialEq for Params {
@@ -76,101 +163,181 @@ impl PartialEq for Params {
 }
 
 impl Params {
-    /// A fragment at rest that is one plain vector.
-    pub fn new(weights: Vec<f32>) -> Self {
-        Self::shaped(weights, &[])
+    /// A fragment at rest, made of these `strips` of the `model`'s flat list of weights.
+    ///
+    /// # Panics
+    /// If a strip lies outside the model, or a rate or a weight decay is negative or not finite.
+    pub fn new(model: &[f32], strips: &[Strip], optimizer: &Optimizer) -> Self {
+        let describe = |strip: &Strip| {
+            let group = optimizer.groups.get(strip.tensor).copied().unwrap_or_default();
+            [strip.shape[0] as f32, strip.shape[1] as f32, group.rate_share, group.weight_decay]
+        };
+        let description: Arc<[f32]> = strips.iter().flat_map(describe).collect();
+        let iterate = strips.iter().map(|strip| &model[strip.range()]).collect::<Vec<_>>().concat();
+        let parts = Part::all(&description, iterate.len()).expect("the groups have been checked");
+        Self {
+            average: Vec::new(),
+            momentum: vec![0.0; iterate.len()],
+            statistics: parts.iter().flat_map(|p| p.preconditioner.first_statistics()).collect(),
+            iterate,
+            description,
+            parts: parts.into(),
+            last: LastStep::default(),
+        }
     }
 
-    /// A fragment at rest that is made of strips with these `[outputs, inputs]`, as
-    /// [`deal`](crate::deal) gives them. If they do not add up, it is taken as one vector.
-    pub fn shaped(weights: Vec<f32>, shapes: &[[usize; 2]]) -> Self {
-        let len = weights.len();
-        let preconditioner =
-            Preconditioner::new(shapes, len).or_else(|| Preconditioner::new(&[[len, 1]], len));
-        let preconditioner = Arc::new(preconditioner.unwrap_or_default());
-        Self {
-            weights: Arc::new(weights),
-            velocity: Arc::new(vec![0.0; len]),
-            preconditioner,
-            trend: Vec::new(),
-        }
+    /// The most values in the [tensors](Self::tensors) of a fragment of these strips.
+    pub fn most_values(strips: &[Strip]) -> usize {
+        let len = strips.iter().map(|strip| strip.range().len()).sum();
+        let others = |strip: &Strip| 4 + Preconditioner::new(strip.shape, len).statistics_len();
+        3 * len + strips.iter().map(others).sum::<usize>()
     }
 
     /// The model's weights.
     pub fn weights(&self) -> &[f32] {
-        &self.weights
+        if self.average.is_empty() { &self.iterate } else { &self.average }
     }
 
-    /// All of the state, for hashing and storage: the weights, the velocity, and two tensors of
-    /// other lengths for the preconditioning.
+    /// All of the state, for hashing and storage: the iterate, the momentum, the iterate's average,
+    /// the preconditioner's statistics and a description of the strips.
     pub fn tensors(&self) -> Vec<&[f32]> {
-        vec![
-            &self.weights,
-            &self.velocity,
-            &self.preconditioner.shapes,
-            &self.preconditioner.covariances,
-        ]
+        vec![&self.iterate, &self.momentum, &self.average, &self.statistics, &self.description]
     }
 
-    /// The inverse of [`Self::tensors`], or `None` if the number or the lengths are wrong.
+    /// The inverse of [`Self::tensors`], or `None` if they do not fit together.
     pub fn from_tensors(tensors: Vec<Vec<f32>>) -> Option<Self> {
-        let [weights, velocity, shapes, covariances] = <[Vec<f32>; 4]>::try_from(tensors).ok()?;
-        let preconditioner =
-            Arc::new(Preconditioner::restored(shapes, covariances, weights.len())?);
-        (weights.len() == velocity.len()).then(|| Self {
-            weights: weights.into(),
-            velocity: velocity.into(),
-            preconditioner,
-            trend: Vec::new(),
-        })
+        let [iterate, momentum, average, statistics, description] = tensors.try_into().ok()?;
+        let parts = Part::all(&description, iterate.len())?;
+        let fit = momentum.len() == iterate.len()
+            && [0, iterate.len()].contains(&average.len())
+            && statistics.len() == parts.last().map_or(0, |last| last.statistics.end);
+        let (description, parts, last) = (description.into(), parts.into(), LastStep::default());
+        fit.then_some(Self { iterate, average, momentum, statistics, description, parts, last })
     }
 
-    /// How far [`Self::stepped`] would move the weights.
-    pub fn stride(&self, step: &Step, sum: &[i32], unit: f32) -> f32 {
-        let (momentum, gain) = (step.momentum, step.rate * unit);
-        let square = |v, s: i32| f64::from(momentum * v + gain * s as f32).powi(2);
-        sum_pairs(&self.velocity, sum, square).sqrt() as f32
+    /// How far apart two states are: their weights or their iterates, whichever is further. It is
+    /// NaN if either distance is.
+    pub fn distance(&self, other: &Params) -> f32 {
+        let iterates = distance(&self.iterate, &other.iterate);
+        let weights = distance(self.weights(), other.weights());
+        if weights > iterates || weights.is_nan() { weights } else { iterates }
     }
 
-    /// The state after a round whose mean update is `sum × unit`. An empty `sum` stands for zeros.
-    pub fn stepped(&self, step: &Step, sum: &[i32], unit: f32) -> Self {
-        let (len, momentum, gain) = (self.weights.len(), step.momentum, step.rate * unit);
-        let (mut weights, mut velocity) = (vec![0.0; len], vec![0.0; len]);
-        spread::write_both(&mut weights, &mut velocity, |at, weights, velocity| {
-            let old = &self.velocity[at.clone()];
-            velocity.iter_mut().zip(old).for_each(|(new, v)| *new = flush(momentum * v));
-            let sum = sum.get(at.clone()).unwrap_or_default();
-            velocity.iter_mut().zip(sum).for_each(|(v, &s)| *v += gain * s as f32);
-            let pairs = self.weights[at].iter().zip(velocity);
-            weights.iter_mut().zip(pairs).for_each(|(new, (w, v))| *new = w - *v);
+    /// The L2 norm of the weights or of the iterate, whichever is longer.
+    pub fn norm(&self) -> f64 {
+        norm(&self.iterate).max(norm(self.weights()))
+    }
+
+    /// Slows `step` until no sum could make it move this state further than `limit`.
+    pub fn limited(&self, mut step: Step, limit: f32) -> Step {
+        let squares = self.parts.iter().map(|part| {
+            let length = part.aim(&step, &self.statistics[part.statistics.clone()]).length;
+            let pushed = f64::from(length) * (part.values.len() as f64).sqrt();
+            let decayed = match part.decay(&step) {
+                0.0 => 0.0,
+                decay => f64::from(decay) * norm(&self.iterate[part.values.clone()]),
+            };
+            (pushed + decayed).powi(2)
         });
-        let due = step.refresh > 0.0 && sum.len() == velocity.len();
-        let refreshed = due.then(|| self.preconditioner.refreshed(sum, step.refresh)).flatten();
-        let preconditioner = refreshed.map_or_else(|| Arc::clone(&self.preconditioner), Arc::new);
-        let trend = self.next_trend(&velocity, step.trend_momentum);
-        Self { weights: Arc::new(weights), velocity: Arc::new(velocity), preconditioner, trend }
-    }
-
-    fn next_trend(&self, velocity: &[f32], momentum: f32) -> Vec<f32> {
-        if momentum == 0.0 {
-            return Vec::new();
+        let most = squares.sum::<f64>().sqrt() as f32;
+        if most > limit {
+            let share = limit / most;
+            (step.length, step.decay) = (share * step.length, share * step.decay);
         }
-        let mut trend: Vec<f32> =
-            velocity.iter().zip(&*self.velocity).map(|(a, b)| a - b).collect();
-        trend.iter_mut().zip(&self.trend).for_each(|(new, old)| *new += flush(momentum * old));
-        trend
+        let behind = distance(&self.iterate, self.weights()) + most.min(limit);
+        step.average_share = step.average_share.min(limit / behind);
+        step
+    }
+
+    /// The state after a round whose mean update is `sum × unit`.
+    ///
+    /// # Panics
+    /// If `sum` is not as long as the fragment.
+    pub fn stepped(&self, step: &Step, sum: &[i32], unit: f32) -> Self {
+        let len = self.iterate.len();
+        let (mut iterate, mut momentum) = (self.iterate.clone(), self.momentum.clone());
+        let (mut statistics, mut moves) = (self.statistics.clone(), vec![0; len]);
+        let mut rest = (&mut iterate[..], &mut momentum[..], &mut statistics[..], &mut moves[..]);
+        let strips = self.parts.iter().map(|part| StripState {
+            part,
+            iterate: split_front(&mut rest.0, part.values.len()),
+            momentum: split_front(&mut rest.1, part.values.len()),
+            statistics: split_front(&mut rest.2, part.statistics.len()),
+            moves: split_front(&mut rest.3, part.values.len()),
+        });
+        let power = self.unboosted_power();
+        let scales = spread::each(len, strips.collect(), |strip| {
+            let sum = &sum[strip.part.values.clone()];
+            let gradient = |&value: &i32| (value as f32 * unit).clamp(-LARGEST, LARGEST);
+            strip.step(step, sum.iter().map(gradient).collect(), power)
+        });
+
+        let mut average = Vec::new();
+        if step.average_share < 1.0 {
+            let pairs = self.weights().iter().zip(&iterate);
+            average.extend(pairs.map(|(old, new)| old + step.average_share * (new - old)));
+        }
+        let (description, parts) = (self.description.clone(), self.parts.clone());
+        let last = LastStep { moves, scales };
+        Self { iterate, average, momentum, statistics, description, parts, last }
+    }
+
+    /// The recent mean square of the fragment's sums, had origins not boosted any strip.
+    fn unboosted_power(&self) -> f32 {
+        let energy = |part: &Part| {
+            let statistics = &self.statistics[part.statistics.clone()];
+            let boost = Preconditioner::boost(statistics);
+            let power = part.preconditioner.power(statistics) / (boost * boost);
+            f64::from(power) * part.values.len() as f64
+        };
+        (self.parts.iter().map(energy).sum::<f64>() / self.iterate.len() as f64) as f32
+    }
+
+    /// Each strip's place in the fragment, and what origins multiply its gradient by.
+    pub(crate) fn boosts(&self) -> Vec<(Range<usize>, f32)> {
+        let boost = |part: &Part| Preconditioner::boost(&self.statistics[part.statistics.clone()]);
+        self.parts.iter().map(|part| (part.values.clone(), boost(part))).collect()
     }
 }
 
-impl Serialize for Params {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        self.tensors().serialize(serializer)
-    }
+fn split_front<'a, T>(rest: &mut &'a mut [T], len: usize) -> &'a mut [T] {
+    rest.split_off_mut(..len).expect("the parts add up to the fragment")
 }
 
-impl<'de> Deserialize<'de> for Params {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        Self::from_tensors(Vec::deserialize(deserializer)?)
-            .ok_or_else(|| serde::de::Error::custom("a fragment's tensors do not fit together"))
+/// One strip's share of the state, while it takes a step.
+struct StripState<'a> {
+    part: &'a Part,
+    iterate: &'a mut [f32],
+    momentum: &'a mut [f32],
+    statistics: &'a mut [f32],
+    moves: &'a mut [u16],
+}
+
+impl StripState<'_> {
+    /// Returns what the strip's direction was multiplied by.
+    fn step(self, step: &Step, mut gradient: Vec<f32>, fragment_power: f32) -> f32 {
+        let StripState { part, iterate, momentum, statistics, moves } = self;
+        let (preconditioner, aim) = (part.preconditioner, part.aim(step, statistics));
+        // The power lags the boost by the statistics' memory, so the boost must move more slowly.
+        preconditioner.rebalance(statistics, fragment_power, step.statistics_share / 4.0);
+        preconditioner.observe(statistics, &gradient, step.statistics_share);
+        blend(momentum, &gradient, step.momentum_share);
+        let pairs = gradient.iter_mut().zip(momentum);
+        pairs.for_each(|(gradient, momentum)| {
+            *gradient = *momentum + step.nesterov * (*gradient - *momentum)
+        });
+        let nesterov = gradient;
+        if step.refresh {
+            preconditioner.refresh(statistics, &nesterov, step, aim);
+        }
+        let direction = preconditioner.precondition(statistics, &nesterov, step);
+        let length = aim.length * preconditioner.liveliness(statistics, &nesterov, step);
+        let (scale, decay) = (length / direction.length, part.decay(step));
+        let pushes = direction.scaled(scale, aim.most_gain);
+        for ((weight, moved), push) in iterate.iter_mut().zip(moves).zip(pushes) {
+            let change = push + decay * *weight;
+            (*weight, *moved) = (*weight - change, narrow(change));
+        }
+        scale
     }
 }

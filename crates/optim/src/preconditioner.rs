@@ -1,299 +1,269 @@
-//! Evens out a gradient across the directions of each layer's input.
+//! Evens out one strip's gradient, as Shampoo does: with the inverse of a covariance on each side.
 //!
-//! Delay limits the rate by the sharpest direction, and every other direction then crawls. So each
-//! station multiplies its gradient by the inverse of the covariance of recent sealed sums, which
-//! is close to the input side of K-FAC. The covariance is sealed state: if stations preconditioned
-//! differently, their skewed gradients would no longer cancel at the optimum.
+//! Delay limits the rate by the sharpest direction, and every other direction would then crawl. The
+//! statistics are those of single rounds' sums. A round holds only some of the stations, so they also
+//! show where the stations disagree, and the step is damped in just those directions.
+//!
+//! The inputs' side gets the whole inverse. The outputs' side should get its square root, which is
+//! forty times the work. So each row is divided by the root of its second moment, as in Adafactor, and
+//! a heavily damped inverse takes out the strongest correlations between the rows.
 
 use std::ops::Range;
 
-use crate::matrix::Matrix;
-use crate::spread;
-use crate::vector::{flush, norm, sum_pairs};
+use crate::Step;
+use crate::matrix::{Matrix, TILE_COLUMNS, invert, multiply};
+use crate::vector::flush;
 
-/// Columns preconditioned together. The cost in time and memory grows in step with it.
-const BLOCK_COLUMNS: usize = 64;
-/// Only a large model has fragments this long. Its blocks are half as wide.
+/// The most rows or columns that are preconditioned together. Time and memory grow in step with it.
+const WIDEST_BLOCK: usize = 256;
+/// However short its other side, a strip of a small model gets blocks this wide.
+const NARROWEST_BLOCK: usize = 64;
+/// Only a large model has fragments this long.
 const LONG_FRAGMENT: usize = 900_000;
-/// Added to every eigenvalue, as a share of their mean.
-const DAMPING: f32 = 0.08;
-/// Added to every eigenvalue of the inverse. A direction that was weakened more would sink under
-/// the quantisation step, and its rounding noise, scaled back up at each refresh, would weaken it without end.
-const FLOOR: f32 = 0.1;
-/// A vector's entries move like those of a matrix whose entries have this variance.
-const VECTOR_VARIANCE: f32 = 0.125;
-/// A block with less than this part of its natural share of the gradient is not boosted further.
-const FAINTEST: f32 = 0.0007;
+/// The most that origins multiply a faint strip by, or divide a strong one by.
+const MOST_BOOST: f32 = 1024.0;
+/// As in Adam, gradients whose squares are under this are not scaled up.
+const FAINTEST_POWER: f32 = 1e-16;
 
-/// Neighbouring columns of a strip, which are preconditioned together. A vector has one column.
-#[derive(Clone, Debug, PartialEq)]
+/// With this many times the usual damping, the inverses do next to nothing.
+const MOST_EXTRA_DAMPING: f32 = 1e4;
+
+/// A strip's rows or its columns, cut into blocks.
+#[derive(Clone, Copy, Debug, PartialEq)]
+struct Side {
+    len: usize,
+    width: usize,
+    /// Where its statistics start.
+    start: usize,
+}
+
+/// Some neighbouring rows or columns, and where their covariance and its inverse lie in the statistics.
 struct Block {
-    /// The strip's place in the fragment.
-    strip: Range<usize>,
-    row_len: usize,
-    columns: Range<usize>,
+    first: usize,
+    width: usize,
+    covariance: Range<usize>,
+    inverse: Range<usize>,
 }
 
-impl Block {
-    /// The block's columns of its `strip`.
-    fn read<T: Copy>(&self, strip: &[T], convert: impl Fn(T) -> f32) -> Matrix {
-        let mut values = Vec::with_capacity(strip.len() / self.row_len * self.columns.len());
-        for row in strip.chunks_exact(self.row_len) {
-            values.extend(row[self.columns.clone()].iter().map(|value| convert(*value)));
-        }
-        Matrix { columns: self.columns.len(), values }
+impl Side {
+    /// A side of `len`, in a strip whose other side has `other`. A vector's sides have no blocks.
+    fn new([len, other]: [usize; 2], fragment_len: usize, start: usize) -> Side {
+        let len = if len.min(other) > 1 { len } else { 0 };
+        let widest = match fragment_len {
+            // A large model's statistics are held to half the size of its weights.
+            LONG_FRAGMENT.. => other / 8,
+            _ => NARROWEST_BLOCK.max(4 * other),
+        };
+        let widest = widest.clamp(1, WIDEST_BLOCK);
+        let even = len.div_ceil(len.div_ceil(widest).max(1));
+        Side { len, width: even.next_multiple_of(TILE_COLUMNS).clamp(1, widest), start }
     }
 
-    fn precondition(&self, Factor { inverse, gain }: &Factor, strip: &mut [f32]) {
-        if self.row_len == 1 {
-            return strip.iter_mut().for_each(|value| *value *= gain * inverse.values[0]);
-        }
-        let product = self.read(strip, |value| value).times(inverse);
-        for (row, values) in strip.chunks_exact_mut(self.row_len).zip(product.rows()) {
-            row[self.columns.clone()].iter_mut().zip(values).for_each(|(out, v)| *out = gain * v);
-        }
+    fn end(self) -> usize {
+        let (whole, rest) = (self.len / self.width, self.len % self.width);
+        self.start + 2 * (whole * self.width * self.width + rest * rest)
     }
 
-    /// The products of the columns of a sealed `sum`, which is first multiplied by `undo`.
-    fn covariance(&self, sum: &[i32], undo: Option<Matrix>) -> Matrix {
-        let strip = &sum[self.strip.clone()];
-        if self.row_len == 1 {
-            let length = norm(strip) as f32 * undo.map_or(1.0, |undo| undo.values[0]);
-            return Matrix { columns: 1, values: vec![length * length] };
-        }
-        let preconditioned = self.read(strip, |value| value as f32);
-        let gradient = undo.map(|undo| preconditioned.times(&undo)).unwrap_or(preconditioned);
-        gradient.transposed().times(&gradient)
-    }
-
-    /// The squared norm that the block would have under a standard initialisation.
-    fn natural_energy(&self) -> f32 {
-        let len = self.strip.len() / self.row_len * self.columns.len();
-        len as f32 * VECTOR_VARIANCE.min(1.0 / self.row_len as f32)
-    }
-}
-
-/// What a block's gradient is multiplied by: `gain × inverse`.
-#[derive(Clone, Debug, PartialEq)]
-struct Factor {
-    inverse: Matrix,
-    gain: f32,
-}
-
-impl Factor {
-    fn undoing(&self) -> Matrix {
-        self.inverse.clone().inverse().affine(1.0 / self.gain, 0.0)
-    }
-}
-
-/// One fragment's preconditioning. Before the first refresh it changes nothing.
-#[derive(Clone, Debug, Default, PartialEq)]
-pub(crate) struct Preconditioner {
-    /// Each strip's rows and columns, as floats so that all of the state is tensors.
-    pub(crate) shapes: Vec<f32>,
-    /// The lower triangle of each block's covariance. The traces add up to 1, or to 0 at first.
-    pub(crate) covariances: Vec<f32>,
-    blocks: Vec<Block>,
-    factors: Vec<Factor>,
-}
-
-impl Preconditioner {
-    /// For a fragment of `len` values in strips of these shapes, unless they do not add up.
-    pub(crate) fn new(shapes: &[[usize; 2]], len: usize) -> Option<Self> {
-        let shapes: Vec<f32> = shapes.iter().flatten().map(|&size| size as f32).collect();
-        let covariances = vec![0.0; packed_len(&blocks(&shapes, len)?)];
-        Self::restored(shapes, covariances, len)
-    }
-
-    /// Rebuilds a preconditioner from its two tensors, unless they do not fit a fragment of `len`.
-    pub(crate) fn restored(shapes: Vec<f32>, covariances: Vec<f32>, len: usize) -> Option<Self> {
-        let blocks = blocks(&shapes, len).filter(|b| packed_len(b) == covariances.len())?;
-        Some(Self { shapes, covariances, blocks, factors: Vec::new() }.factorised())
-    }
-
-    /// The fragment's norm under a standard initialisation.
-    pub(crate) fn natural_norm(&self) -> f32 {
-        self.blocks.iter().map(Block::natural_energy).sum::<f32>().sqrt()
-    }
-
-    /// Each strip's place in the fragment, and its number of inputs.
-    pub(crate) fn strips(&self) -> impl Iterator<Item = (Range<usize>, usize)> {
-        let firsts = self.blocks.iter().filter(|block| block.columns.start == 0);
-        firsts.map(|block| (block.strip.clone(), block.row_len))
-    }
-
-    /// The mean square of the first strip's inputs, if its bias comes next. A weight's gradient is its
-    /// bias's times its input, so their energies give it away.
-    pub(crate) fn input_energy(&self) -> Option<f32> {
-        let (mut strips, mut packed) = (self.strips(), self.covariances.iter());
-        let ((weights, inputs), (bias, width)) = (strips.next()?, strips.next()?);
-        let mut energy = 0.0;
-        for block in self.blocks.iter().take_while(|block| block.strip == weights) {
-            let entries = triangle(block.columns.len()).zip(&mut packed);
-            energy += entries.filter(|((at, mirror), _)| at == mirror).map(|(_, v)| v).sum::<f32>();
-        }
-        let ratio = energy / packed.next()? / inputs as f32;
-        (width == 1 && bias.len() * inputs == weights.len() && ratio.is_normal()).then_some(ratio)
-    }
-
-    /// Preconditions a gradient in place. A typical one keeps its length.
-    pub(crate) fn apply(&self, gradient: &mut [f32]) {
-        let (len, mut rest, mut strips) = (gradient.len(), gradient, Vec::new());
-        let blocks: Vec<_> = self.blocks.iter().zip(&self.factors).collect();
-        for blocks in blocks.chunk_by(|a, b| a.0.strip == b.0.strip) {
-            strips.extend(rest.split_off_mut(..blocks[0].0.strip.len()).map(|s| (blocks, s)));
-        }
-        spread::each(len, strips, |(blocks, strip)| {
-            blocks.iter().for_each(|(block, factor)| block.precondition(factor, strip));
-        });
-    }
-
-    /// The preconditioner after `weight` of each covariance is replaced by that of a sealed `sum`.
-    pub(crate) fn refreshed(&self, sum: &[i32], weight: f32) -> Option<Self> {
-        let blocks = self.blocks.iter().enumerate().collect();
-        let fresh = spread::each(sum.len(), blocks, |(at, block)| {
-            block.covariance(sum, self.factors.get(at).map(Factor::undoing))
-        });
-        let total = Some(fresh.iter().map(Matrix::trace).sum::<f32>()).filter(|t| t.is_normal())?;
-        let weight = if self.factors.is_empty() { 1.0 } else { weight };
-        let entries = fresh.iter().flat_map(|m| triangle(m.columns).map(|(at, _)| m.values[at]));
-        let covariances = (self.covariances.iter().zip(entries))
-            .map(|(old, fresh)| flush((1.0 - weight) * old + weight * (fresh / total)));
-        Self::restored(self.shapes.clone(), covariances.collect(), sum.len())
-    }
-
-    fn unpacked(&self) -> impl Iterator<Item = Matrix> {
-        let mut packed = self.covariances.iter();
-        self.blocks.iter().map(move |block| {
-            let mut matrix = Matrix::zeros(block.columns.len(), block.columns.len());
-            for ((at, mirror), &value) in triangle(matrix.columns).zip(&mut packed) {
-                (matrix.values[at], matrix.values[mirror]) = (value, value);
+    fn blocks(self) -> impl Iterator<Item = Block> {
+        (0..self.len).step_by(self.width).map(move |first| {
+            let width = self.width.min(self.len - first);
+            let (start, size) = (self.start + 2 * first * self.width, width * width);
+            Block {
+                first,
+                width,
+                covariance: start..start + size,
+                inverse: start + size..start + 2 * size,
             }
-            matrix
         })
     }
 
-    /// Picks the factors that give each block its natural share of the preconditioned gradient.
-    fn factorised(self) -> Self {
-        if self.covariances.iter().all(|&value| value == 0.0) {
-            return self;
+    /// Sets each inverse to `(1 + G × covariance × G / damping)⁻¹`, for the diagonal `G` of `gain`.
+    fn invert(self, statistics: &mut [f32], gain: impl Fn(usize) -> f32, damping: f32) {
+        for Block { first, width, covariance, inverse } in self.blocks() {
+            statistics.copy_within(covariance, inverse.start);
+            let matrix = &mut statistics[inverse];
+            for (at, row) in matrix.chunks_mut(width).enumerate() {
+                let scale = gain(first + at) / damping;
+                row.iter_mut()
+                    .zip(first..)
+                    .for_each(|(value, other)| *value *= scale * gain(other));
+                row[at] += 1.0;
+            }
+            invert(matrix, width);
         }
-        let natural_norm = self.natural_norm();
-        let factor = |(block, covariance): (&Block, Matrix)| {
-            let size = covariance.columns as f32;
-            let mean = covariance.trace() / size;
-            let inverse = damped(covariance).inverse().affine(1.0, FLOOR);
-            // This is trace(inverse × covariance × inverse), with no product to work out.
-            let squares = sum_pairs(&inverse.values, &inverse.values, |a, b| f64::from(a * b));
-            let of_floor = size * FLOOR * (1.0 + FLOOR * (1.0 + DAMPING));
-            let energy = mean * (inverse.trace() + of_floor - DAMPING * squares as f32).max(0.0);
-            let share = block.natural_energy() / (natural_norm * natural_norm);
-            Factor { inverse, gain: (share / (energy + FAINTEST * share)).sqrt() }
+    }
+}
+
+/// How a strip's statistics lie in a flat list: its boost, the second moment of each row, and then
+/// the blocks of its inputs and of its outputs.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct Preconditioner {
+    rows: usize,
+    pub columns: usize,
+    inputs: Side,
+    outputs: Side,
+}
+
+/// What a step asks of one strip.
+#[derive(Clone, Copy)]
+pub(crate) struct Aim {
+    /// The root mean square of its move.
+    pub length: f32,
+    /// No direction moves by more than this many times its gradient.
+    pub most_gain: f32,
+}
+
+/// The mean of `term` over the values, added up from first to last.
+fn mean(values: &[f32], term: impl Fn(f32) -> f32) -> f32 {
+    (values.iter().map(|value| f64::from(term(*value))).sum::<f64>() / values.len() as f64) as f32
+}
+
+fn mean_square(values: &[f32]) -> f32 {
+    mean(values, |value| value * value)
+}
+
+/// Replaces a `share` of each running average.
+pub(crate) fn blend(averages: &mut [f32], values: &[f32], share: f32) {
+    let pairs = averages.iter_mut().zip(values);
+    pairs.for_each(|(average, value)| *average = flush(*average + share * (value - *average)));
+}
+
+fn scale_rows(values: &mut [f32], gains: &[f32]) {
+    for (row, gain) in values.chunks_mut(values.len() / gains.len()).zip(gains) {
+        row.iter_mut().for_each(|value| *value *= gain);
+    }
+}
+
+impl Preconditioner {
+    pub fn new([rows, columns]: [usize; 2], fragment_len: usize) -> Self {
+        let inputs = Side::new([columns, rows], fragment_len, 1 + rows);
+        let outputs = Side::new([rows, columns], fragment_len, inputs.end());
+        Self { rows, columns, inputs, outputs }
+    }
+
+    pub fn statistics_len(self) -> usize {
+        self.outputs.end()
+    }
+
+    /// The statistics of a strip that has seen no gradient.
+    pub fn first_statistics(self) -> impl Iterator<Item = f32> {
+        [1.0].into_iter().chain(std::iter::repeat_n(0.0, self.statistics_len() - 1))
+    }
+
+    /// What origins multiply this strip's gradient by, so that one quantisation step suits all strips.
+    pub fn boost(statistics: &[f32]) -> f32 {
+        statistics[0]
+    }
+
+    /// The recent mean square of the strip's sums, boost included.
+    pub fn power(self, statistics: &[f32]) -> f32 {
+        mean(&statistics[1..=self.rows], |moment| moment) + FAINTEST_POWER
+    }
+
+    /// Moves the boost a `share` of the way to where the strip's power would be `wanted`.
+    pub fn rebalance(self, statistics: &mut [f32], wanted: f32, share: f32) {
+        let power = self.power(statistics);
+        let factor = 1.0 + share * (wanted - power) / (wanted + power);
+        statistics[0] = (statistics[0] * factor).clamp(MOST_BOOST.recip(), MOST_BOOST);
+    }
+
+    /// Replaces a `share` of the statistics by those of a round's `gradient`.
+    pub fn observe(self, statistics: &mut [f32], gradient: &[f32], share: f32) {
+        let moments: Vec<f32> = gradient.chunks(self.columns).map(mean_square).collect();
+        blend(&mut statistics[1..], &moments, share);
+        let whole = Matrix::new(gradient, self.columns);
+        for Block { first, width, covariance, .. } in self.inputs.blocks() {
+            blend(&mut statistics[covariance], &whole.columns(first, width).gram(), share);
+        }
+        for Block { first, width, covariance, .. } in self.outputs.blocks() {
+            blend(
+                &mut statistics[covariance],
+                &whole.rows(first, width).transposed().gram(),
+                share,
+            );
+        }
+    }
+
+    /// Each row's second moment to the power -1/4. It is applied on both sides of the outputs' inverse.
+    fn row_gains(self, statistics: &[f32], step: &Step) -> Vec<f32> {
+        let power = self.power(statistics);
+        let gain = |moment: &f32| (moment / power + step.damping.rows).sqrt().sqrt().recip();
+        statistics[1..=self.rows].iter().map(gain).collect()
+    }
+
+    /// Works the inverses out again.
+    pub fn refresh(self, statistics: &mut [f32], momentum: &[f32], step: &Step, aim: Aim) {
+        let (power, gains) = (self.power(statistics), self.row_gains(statistics, step));
+        let scaled: Vec<f32> = (statistics[1..].iter().zip(&gains))
+            .map(|(moment, gain)| moment * gain * gain)
+            .collect();
+        let scaled_power = mean(&scaled, |moment| moment) + FAINTEST_POWER;
+        let invert = |statistics: &mut [f32], more: f32| {
+            let inputs = more * step.damping.inputs * power * self.rows as f32;
+            self.inputs.invert(statistics, |_| 1.0, inputs);
+            let outputs = more * step.damping.outputs * scaled_power * self.columns as f32;
+            self.outputs.invert(statistics, |row| gains[row], outputs);
         };
-        let len = self.blocks.last().map_or(0, |block| block.strip.end);
-        let factors = spread::each(len, self.blocks.iter().zip(self.unpacked()).collect(), factor);
-        Self { factors, ..self }
-    }
-}
-
-/// The covariance scaled to a mean eigenvalue of 1, with a floor under its eigenvalues.
-fn damped(covariance: Matrix) -> Matrix {
-    let mean = covariance.trace() / covariance.columns as f32;
-    covariance.affine(1.0 / mean.max(1e-15), DAMPING)
-}
-
-/// The index of each entry in a square matrix's lower triangle, and that of its mirror image.
-fn triangle(size: usize) -> impl Iterator<Item = (usize, usize)> {
-    (0..size).flat_map(move |i| (0..=i).map(move |j| (i * size + j, j * size + i)))
-}
-
-fn packed_len(blocks: &[Block]) -> usize {
-    blocks.iter().map(|block| block.columns.len() * (block.columns.len() + 1) / 2).sum()
-}
-
-/// The blocks of some strips, or `None` unless the strips add up to `fragment_len`.
-fn blocks(shapes: &[f32], fragment_len: usize) -> Option<Vec<Block>> {
-    let (shapes, []) = shapes.as_chunks::<2>() else { return None };
-    let (mut blocks, mut start) = (Vec::new(), 0);
-    let widest = if fragment_len < LONG_FRAGMENT { BLOCK_COLUMNS } else { BLOCK_COLUMNS / 2 };
-    for shape in shapes {
-        let [rows, row_len] = shape.map(|size| size as usize);
-        let len =
-            rows.checked_mul(row_len).filter(|len| (1..=fragment_len - start).contains(len))?;
-        // A few very long rows would need a covariance far larger than themselves.
-        let width = if row_len > 1024 { widest.min(rows.div_ceil(4)) } else { widest };
-        let ranges = (0..row_len).step_by(width).map(|from| from..row_len.min(from + width));
-        blocks.extend(ranges.map(|columns| Block { strip: start..start + len, row_len, columns }));
-        start += len;
-    }
-    (start == fragment_len).then_some(blocks)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Two rows whose first input is a hundred times as strong as their second.
-    const LOPSIDED: [i32; 4] = [1000, 10, 1000, -10];
-
-    #[test]
-    fn a_weak_input_gains_on_a_strong_one() {
-        let preconditioner =
-            Preconditioner::new(&[[2, 2]], 4).unwrap().refreshed(&LOPSIDED, 0.1).unwrap();
-        let mut gradient = [1.0; 4];
-        preconditioner.apply(&mut gradient);
-        assert!(gradient[1] > 10.0 * gradient[0] && gradient[0] > 0.0, "{gradient:?}");
-    }
-
-    /// Sixteen rows of evenly spread values, whose first of 32 inputs is five times the rest.
-    fn gradient(round: u32) -> Vec<f32> {
-        let mixed =
-            |at: u32| at.wrapping_mul(0x9e37_79b9).rotate_left(13).wrapping_mul(0x85eb_ca6b);
-        let value = |at: u32| mixed(512 * round + at) as i32 as f32 / i32::MAX as f32;
-        (0..512).map(|at| value(at) * if at % 32 == 0 { 5.0 } else { 1.0 }).collect()
-    }
-
-    #[test]
-    fn rounding_noise_does_not_make_a_strong_input_seem_ever_stronger() {
-        let mut preconditioner = Preconditioner::new(&[[16, 32]], 512).unwrap();
-        for round in 0..200 {
-            let mut sum = gradient(round);
-            preconditioner.apply(&mut sum);
-            let quant_step = norm(&sum) as f32 / 512f32.sqrt();
-            // Error feedback adds noise of up to a step to every value, however small it is.
-            let noise = gradient(1000 + round).into_iter().cycle().skip(1).step_by(2);
-            let rounded = sum
-                .iter()
-                .zip(noise)
-                .map(|(value, noise)| (value / quant_step + noise / 2.0).round() as i32);
-            preconditioner = preconditioner.refreshed(&rounded.collect::<Vec<_>>(), 0.2).unwrap();
+        if aim.most_gain.is_infinite() {
+            // While the gradient stands out of its noise, the strong directions have yet to be followed
+            // to their end. More damping then makes the step more like Adam's.
+            let signal = mean_square(momentum) / (step.momentum_share / 2.0 * power);
+            return invert(statistics, 1.0 + (signal * signal).min(MOST_EXTRA_DAMPING));
         }
-        // Its true share of the covariance is 25 in 56.
-        assert!(
-            (0.35..0.7).contains(&preconditioner.covariances[0]),
-            "{}",
-            preconditioner.covariances[0]
-        );
-    }
-
-    #[test]
-    fn the_size_of_the_inputs_shows_against_the_bias() {
-        let energy = |shapes: &[[usize; 2]]| {
-            let preconditioner = Preconditioner::new(shapes, 6).unwrap();
-            preconditioner.refreshed(&[1, -1, 2, -2, 10, 20], 1.0).unwrap().input_energy()
-        };
-        assert!((energy(&[[2, 2], [2, 1]]).unwrap() - 0.01).abs() < 1e-6);
-        assert_eq!(energy(&[[2, 2], [1, 2]]), None);
-    }
-
-    #[test]
-    fn a_refresh_sees_through_the_preconditioning_in_force() {
-        let first = Preconditioner::new(&[[2, 2]], 4).unwrap().refreshed(&LOPSIDED, 1.0).unwrap();
-        let mut sum = LOPSIDED.map(|value| 100.0 * value as f32);
-        first.apply(&mut sum);
-        let second = first.refreshed(&sum.map(|value| value as i32), 1.0).unwrap();
-        for (first, second) in first.covariances.iter().zip(&second.covariances) {
-            assert!((first - second).abs() < 1e-5, "{first} became {second}");
+        // As in Levenberg-Marquardt, more damping holds back just the directions that outrun SGD.
+        invert(statistics, 1.0);
+        let flattest = aim.length / self.precondition(statistics, momentum, step).length;
+        let excess = (flattest / aim.most_gain).min(MOST_EXTRA_DAMPING);
+        if excess > 0.1 {
+            invert(statistics, 1.0 + excess);
         }
+    }
+
+    /// The direction in which `momentum` moves the strip.
+    pub fn precondition(self, statistics: &[f32], momentum: &[f32], step: &Step) -> Direction {
+        let (mut values, row_gains) = (momentum.to_vec(), self.row_gains(statistics, step));
+        for Block { first, width, inverse, .. } in self.inputs.blocks() {
+            let block = Matrix::new(momentum, self.columns).columns(first, width);
+            multiply(
+                block,
+                Matrix::new(&statistics[inverse], width),
+                &mut values[first..],
+                self.columns,
+            );
+        }
+        scale_rows(&mut values, &row_gains);
+        for Block { first, width, inverse, .. } in self.outputs.blocks() {
+            let out = &mut values[first * self.columns..][..width * self.columns];
+            let (inverse, block) = (Matrix::new(&statistics[inverse], width), out.to_vec());
+            multiply(inverse, Matrix::new(&block, self.columns), out, self.columns);
+        }
+        scale_rows(&mut values, &row_gains);
+        let length = mean_square(&values).max(f32::MIN_POSITIVE).sqrt();
+        Direction { values, row_gains, length }
+    }
+
+    /// The share of its length by which `momentum` should move the strip. It is 1 unless the
+    /// gradients have stopped, as those of an unused layer do, and the momentum is dying away.
+    pub fn liveliness(self, statistics: &[f32], momentum: &[f32], step: &Step) -> f32 {
+        let faint = step.momentum_share * self.power(statistics).sqrt();
+        let size = mean_square(momentum).sqrt();
+        if size < faint { size / faint } else { 1.0 }
+    }
+}
+
+/// A preconditioned momentum.
+pub(crate) struct Direction {
+    values: Vec<f32>,
+    row_gains: Vec<f32>,
+    /// Its root mean square.
+    pub length: f32,
+}
+
+impl Direction {
+    /// Multiplies it by `scale`, except for rows whose gain would then be over `most_gain`.
+    pub fn scaled(mut self, scale: f32, most_gain: f32) -> Vec<f32> {
+        self.row_gains.iter_mut().for_each(|gain| *gain = scale.min(most_gain / (*gain * *gain)));
+        scale_rows(&mut self.values, &self.row_gains);
+        self.values
     }
 }

@@ -4,13 +4,15 @@ use std::ops::Range;
 
 /// Fewer rows than this say too little about a layer's inputs to precondition them.
 const FEWEST_ROWS: usize = 16;
-/// With many fragments, strips stay this tall so that preconditioning takes little memory.
+/// With many fragments, strips stay this tall so that the preconditioner takes little memory.
 const FEWEST_ROWS_IN_LARGE_MODELS: usize = 256;
 const MANY_FRAGMENTS: usize = 8;
 
 /// Whole rows of one tensor, next to each other in the model's flat list of parameters.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Strip {
+    /// The tensor's number.
+    pub tensor: usize,
     /// Where the strip starts in the flat list.
     pub start: usize,
     /// Its `[rows, columns]`.
@@ -36,11 +38,11 @@ pub fn deal(shapes: &[[usize; 2]], fragments: usize) -> Vec<Vec<Strip>> {
         if fragments > MANY_FRAGMENTS { FEWEST_ROWS_IN_LARGE_MODELS } else { FEWEST_ROWS };
     let mut dealt = vec![(0, Vec::new()); fragments];
     let mut start = 0;
-    for &[rows, columns] in shapes.iter().filter(|shape| !shape.contains(&0)) {
+    for (tensor, &[rows, columns]) in shapes.iter().enumerate().filter(|(_, s)| !s.contains(&0)) {
         let most_rows = (parameters / fragments / columns).max(1);
         let height = rows.div_ceil(fragments).max(fewest_rows).min(most_rows);
         for row in (0..rows).step_by(height) {
-            let strip = Strip { start, shape: [height.min(rows - row), columns] };
+            let strip = Strip { tensor, start, shape: [height.min(rows - row), columns] };
             start = strip.range().end;
             if let Some((len, strips)) = dealt.iter_mut().min_by_key(|(len, _)| *len) {
                 *len += strip.range().len();

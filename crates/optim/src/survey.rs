@@ -10,8 +10,6 @@ use serde::{Deserialize, Serialize};
 
 /// The most by which one partly trusted station can multiply or divide any quantile.
 const INFLUENCE: f32 = 1.01;
-/// A station makes up for much of what happens during its own step, so this share of it is lag.
-const STEP_SHARE: f32 = 0.4;
 
 /// One station's measurements. Zero means not known yet.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -117,22 +115,18 @@ impl Survey {
         self.loss.quantile(0.5)
     }
 
-    /// The mean training loss, taken over sixteen evenly spread quantiles.
+    /// The mean training loss, without the outer tenths.
     pub fn mean_loss(&self) -> f32 {
-        (0..16u8).map(|at| self.loss.quantile((f32::from(at) + 0.5) / 16.0)).sum::<f32>() / 16.0
+        self.loss.mean_of(identity)
     }
 
     pub(crate) fn typical_delay_s(&self) -> f32 {
-        self.commit_latency_s.mean_of(identity) + STEP_SHARE * self.step_s.mean_of(identity)
+        self.commit_latency_s.mean_of(identity) + self.step_s.mean_of(identity)
     }
 
     /// A station sends one update a sweep, or one a step if that takes longer.
     pub fn updates_per_sweep(&self, sweep_s: f32) -> f32 {
         self.step_s.mean_of(|step_s| (sweep_s / step_s).min(1.0))
-    }
-
-    pub(crate) fn typical_loss(&self) -> f32 {
-        self.loss.mean_of(identity)
     }
 
     /// A geometric mean. Small shards are overfitted first, but a few tiny ones do little harm.

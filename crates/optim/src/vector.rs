@@ -52,3 +52,12 @@ pub fn distance(a: &[f32], b: &[f32]) -> f32 {
 pub(crate) fn flush(value: f32) -> f32 {
     if value.abs() < 1e-20 { 0.0 } else { value }
 }
+
+/// The bits of a bf16, rounded towards zero.
+pub(crate) fn narrow(value: f32) -> u16 {
+    (value.to_bits() >> 16) as u16
+}
+
+pub(crate) fn widen(bits: u16) -> f32 {
+    f32::from_bits(u32::from(bits) << 16)
+}

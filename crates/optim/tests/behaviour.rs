@@ -1,8 +1,10 @@
-//! What the protocol relies on the optimiser for.
+//! What the protocol and its users rely on the optimiser for.
 
-use relaywood_optim::tune::{self, Gathered};
+use std::collections::VecDeque;
+
 use relaywood_optim::{
-    Conditions, Heard, Learner, Outlook, Params, Sample, Scale, Step, Survey, revision,
+    Conditions, Group, Heard, Learner, Optimizer, Outlook, Params, Rate, Recipe, Sample, Scale,
+    Step, Survey, deal, distance, tune,
 };
 
 const SHAPES: [[usize; 2]; 2] = [[4, 6], [4, 1]];
@@ -10,26 +12,7 @@ const LEN: usize = 28;
 const STATIONS: u32 = 20;
 const HONEST: Sample =
     Sample { step_s: 0.1, commit_latency_s: 0.4, norm: 1.0, loss: 1.0, rows: 100.0 };
-
-fn survey(samples: impl IntoIterator<Item = Sample>) -> Survey {
-    samples.into_iter().collect()
-}
-
-fn conditions(survey: &Survey, round: u32) -> Conditions<'_> {
-    Conditions {
-        survey,
-        stations: STATIONS,
-        fragments: 1,
-        fragment_len: LEN as u32,
-        sweep_s: 0.1,
-        elapsed_s: 0.1 * round as f32,
-        planned_s: 100.0,
-        sync_rate: 0.1,
-        adam_rate: None,
-        quant_step: None,
-        lockstep: None,
-    }
-}
+const RATES: [Rate; 2] = [Rate::Sgd(0.1), Rate::Adam(0.1)];
 
 /// Repeatable values between -size and size.
 fn noise(round: u32, size: i32) -> Vec<i32> {
@@ -39,17 +22,14 @@ fn noise(round: u32, size: i32) -> Vec<i32> {
     (0..LEN as u32).map(|at| (mixed(at) >> 8) as i32 % (2 * size + 1) - size).collect()
 }
 
-fn distance(a: &[f32], b: &[f32]) -> f32 {
-    a.iter().zip(b).map(|(a, b)| (a - b).powi(2)).sum::<f32>().sqrt()
-}
-
 fn length(values: &[i32], unit: f32) -> f32 {
     values.iter().map(|&value| (value as f32 * unit).powi(2)).sum::<f32>().sqrt()
 }
 
-/// One fragment at the leader.
+/// One fragment at the leader, in a run of 1,000 rounds.
 struct Run {
     survey: Survey,
+    rate: Rate,
     params: Params,
     step: Step,
     round: u32,
@@ -57,21 +37,41 @@ struct Run {
 }
 
 impl Run {
-    fn new(norm_bound: f32) -> Run {
-        let (survey, params) =
-            (survey([HONEST; STATIONS as usize]), Params::shaped(vec![0.5; LEN], &SHAPES));
-        Run { survey, params, step: Step::default(), round: 0, norm_bound }
+    fn new(optimizer: impl Into<Optimizer>) -> Run {
+        let optimizer = optimizer.into();
+        Run {
+            survey: Survey::from_iter([HONEST; STATIONS as usize]),
+            rate: optimizer.rate,
+            params: Params::new(&[0.5; LEN], &deal(&SHAPES, 1)[0], &optimizer),
+            step: Step::default(),
+            round: 0,
+            norm_bound: f32::INFINITY,
+        }
     }
 
-    /// Seals a round as the protocol does, and returns how far it moved the weights.
+    fn conditions(&self) -> Conditions<'_> {
+        Conditions {
+            survey: &self.survey,
+            stations: STATIONS,
+            fragments: 1,
+            fragment_len: LEN as u32,
+            sweep_s: 0.1,
+            done: self.round as f32 / 1000.0,
+            rate: self.rate,
+            recipe: Recipe::DEFAULT,
+            quant_step: None,
+            synchronous: false,
+        }
+    }
+
+    /// Seals a round as the protocol does, and returns how far it moved the state.
     fn seal(&mut self, sum: &[i32], unit: f32, updates: u32) -> f32 {
-        self.round += 1;
-        let now = conditions(&self.survey, self.round);
-        let step = tune::step(&now, &self.step, &self.params, Gathered { sum, unit, updates });
-        self.step = step.slowed((self.norm_bound / (step.reach() * length(sum, unit))).min(1.0));
+        let step = tune::step(&self.conditions(), &self.step, updates);
+        (self.step, self.round) =
+            (self.params.limited(step, self.norm_bound / 2.0), self.round + 1);
         assert!(self.step.is_sane(), "round {}: {:?}", self.round, self.step);
         let next = self.params.stepped(&self.step, sum, unit);
-        distance(std::mem::replace(&mut self.params, next).weights(), self.params.weights())
+        std::mem::replace(&mut self.params, next).distance(&self.params)
     }
 
     fn outlook<'a>(&'a self, heard: &'a [Heard<'a>]) -> Outlook<'a> {
@@ -85,70 +85,171 @@ impl Run {
             most_move: self.norm_bound,
         }
     }
+
+    /// Trains to the end on a `gradient` that takes effect four rounds late, on a grid of this size.
+    fn train(&mut self, quant_step: f32, gradient: impl Fn(usize, f32) -> f32) {
+        let (mut learner, scale) = (learner(), Scale { quant_step, clip: f32::INFINITY });
+        let mut in_flight = VecDeque::from(vec![vec![0; LEN]; 4]);
+        while self.round < 1000 {
+            let mut point = [0.0; LEN];
+            learner.look_ahead(&Outlook { step_sweeps: 1.0, ..self.outlook(&[]) }, &mut point);
+            learner.add_gradient(&std::array::from_fn::<_, LEN, _>(|at| gradient(at, point[at])));
+            in_flight.push_back(learner.flush(1.0, scale, f32::INFINITY));
+            self.seal(&in_flight.pop_front().unwrap(), quant_step, STATIONS);
+        }
+    }
+}
+
+fn learner() -> Learner {
+    Learner::new(LEN, Recipe::DEFAULT)
 }
 
 #[test]
 fn gradients_of_any_sharpness_are_followed_to_the_minimum_despite_delay() {
-    for sharpness in [0.1, 1.0, 1e2, 1e4] {
-        let (mut run, mut learner) = (Run::new(f32::INFINITY), Learner::new(LEN));
-        let scale = Scale { quant_step: 1e-4 * sharpness, clip: f32::INFINITY };
-        let mut in_flight = std::collections::VecDeque::from(vec![vec![0; LEN]; 4]);
-        run.survey = survey([Sample { rows: 0.0, ..HONEST }; STATIONS as usize]);
-        for _ in 0..1000 {
-            let mut point = [0.0; LEN];
-            learner.look_ahead(&Outlook { step_sweeps: 1.0, ..run.outlook(&[]) }, &mut point);
-            learner.add_gradient(&point.map(|weight| sharpness * weight));
-            in_flight.push_back(learner.flush(1.0, scale, f32::INFINITY));
-            run.seal(&in_flight.pop_front().unwrap(), scale.quant_step, STATIONS);
-        }
+    for (rate, sharpness) in RATES.into_iter().flat_map(|r| [0.3, 1.0, 1e2, 1e4].map(|s| (r, s))) {
+        let mut run = Run::new(rate);
+        run.train(1e-4 * sharpness, |_, weight| sharpness * weight);
         let left = distance(run.params.weights(), &[0.0; LEN]);
-        assert!(left < 0.05, "sharpness {sharpness} left {left} of 2.6");
+        assert!(left < 0.05, "{rate:?} at a sharpness of {sharpness} left {left} of 2.6");
     }
 }
 
 #[test]
+fn a_tensor_whose_gradients_are_far_under_the_quantisation_step_still_learns() {
+    let mut run = Run::new(Rate::Adam(0.02));
+    run.train(0.5, |at, weight| if at < 24 { 0.002 * (weight - 0.1) } else { 1.0 });
+    let left = distance(&run.params.weights()[..24], &[0.1; 24]);
+    assert!(left < 0.2, "{left} of 2");
+}
+
+#[test]
+fn nothing_shrinks_unless_the_user_asks() {
+    for rate in RATES {
+        let mut run = Run::new(rate);
+        run.train(0.01, |at, weight| if at < 24 { 0.0 } else { weight });
+        assert_eq!(run.params.weights()[..24], [0.5; 24]);
+    }
+}
+
+#[test]
+fn each_tensor_has_its_own_share_of_the_rate_and_its_own_weight_decay() {
+    let after = |rate_share, weight_decay, gradient: f32| {
+        let groups = vec![Group { rate_share, weight_decay }];
+        let mut run = Run::new(Optimizer { rate: Rate::Adam(1e-3), groups });
+        run.train(0.01, |_, _| gradient);
+        (0.5 - run.params.weights()[0], 0.5 - run.params.weights()[27])
+    };
+    let ((full, bias), (half, same_bias)) = (after(1.0, 0.0, 1.0), after(0.5, 0.0, 1.0));
+    assert!((half / full - 0.5).abs() < 0.01 && (bias / same_bias - 1.0).abs() < 0.01);
+
+    // AdamW moves a weight by a fifth of its rate, and takes rate × decay of it away.
+    let (shrunk, untouched) = after(1.0, 0.1, 0.0);
+    assert!((shrunk / (0.5 * 0.1 * full / 0.2) - 1.0).abs() < 0.02 && untouched == 0.0, "{shrunk}");
+}
+
+#[test]
+fn a_low_rate_for_sgd_keeps_the_model_near_its_start_however_much_data_there_is() {
+    let travelled = |rate, rows| {
+        let mut run = Run::new(Rate::Sgd(rate));
+        run.survey = Survey::from_iter([Sample { rows, ..HONEST }; STATIONS as usize]);
+        (0..100).map(|round| run.seal(&noise(round / 50, 10), 1e-4, STATIONS)).sum::<f32>()
+    };
+    assert!((travelled(2e-3, 100.0) / travelled(1e-3, 100.0) - 2.0).abs() < 0.1);
+    assert_eq!(travelled(1e-3, 1e9), travelled(1e-3, 100.0));
+    assert!(travelled(0.1, 1e9) > 5.0 * travelled(0.1, 100.0));
+}
+
+#[test]
+fn a_tensor_comes_to_rest_once_its_gradients_stop() {
+    let mut run = Run::new(Rate::Adam(0.01));
+    let sum = |round| if round < 100 { noise(round, 10) } else { vec![0; LEN] };
+    let moves: Vec<f32> = (0..700).map(|round| run.seal(&sum(round), 0.1, STATIONS)).collect();
+    assert!(moves[699] < 0.1 * moves[99], "{} after {}", moves[699], moves[99]);
+}
+
+#[test]
 fn no_message_moves_the_sealed_weights_or_the_trainers_further_than_the_bound() {
-    for follows in [false, true] {
-        let (mut run, mut learner) = (Run::new(0.01), Learner::new(LEN));
-        let (mut point, mut longest) = ([0.0; LEN], 0.0f32);
+    for (rate, new) in
+        RATES.into_iter().flat_map(|r| [Learner::new, Learner::compact].map(|n| (r, n)))
+    {
+        let mut run = Run { norm_bound: 0.01, ..Run::new(rate) };
+        let (mut learner, mut point, mut longest) = (new(LEN, Recipe::DEFAULT), [0.0; LEN], 0.0f32);
         learner.look_ahead(&run.outlook(&[]), &mut point);
         for round in 0..300 {
             // Long steady pushes build up momentum, and wild rounds then wrench it round.
             let sum = if round % 50 == 49 { noise(round, 100_000) } else { noise(round / 50, 10) };
-            assert!(run.seal(&sum, 0.1, STATIONS) <= 0.010_01);
-            if follows {
-                learner.follow(&run.params, run.step);
-            }
-            let parcel = [Heard { sweeps_ahead: 1, sum: &noise(round, 1000), unit: 0.1 }];
+            assert!(run.seal(&sum, 0.1, STATIONS) <= 0.005_01);
+            let parcel = [Heard { sum: &noise(round, 1000), unit: 0.1 }];
             for heard in [&[][..], &parcel].into_iter().take(1 + usize::from(round % 7 == 0)) {
                 let before = point;
                 learner.look_ahead(&run.outlook(heard), &mut point);
                 longest = longest.max(distance(&before, &point));
             }
         }
-        assert!((0.009..=0.01).contains(&longest), "{longest}");
+        assert!((0.007..=0.01).contains(&longest), "{longest}");
+    }
+}
+
+#[test]
+fn the_largest_sums_and_the_smallest_leave_the_state_finite() {
+    for rate in RATES {
+        let mut run = Run::new(rate);
+        for (round, unit) in (0..200).zip([1e-30, 0.0, 1e30, 1.0].into_iter().flat_map(|u| [u; 50]))
+        {
+            run.seal(&noise(round % 3, 1 << 22), unit, STATIONS);
+            assert!(run.params.tensors().concat().iter().all(|value| value.is_finite()), "{round}");
+        }
     }
 }
 
 #[test]
 fn the_model_waits_for_silent_stations_but_not_for_ever() {
-    let (mut whole, mut halved) = (Run::new(f32::INFINITY), Run::new(f32::INFINITY));
+    let (mut whole, mut halved) = (Run::new(Rate::Adam(0.1)), Run::new(Rate::Adam(0.1)));
     let pace: Vec<f32> = (0..900)
         .map(|round| {
             let updates = if round < 100 { STATIONS } else { STATIONS / 2 };
-            halved.seal(&noise(0, 10), 0.1, updates) / whole.seal(&noise(0, 10), 0.1, STATIONS)
+            halved.seal(&noise(0, 10), 0.1, updates);
+            whole.seal(&noise(0, 10), 0.1, STATIONS);
+            halved.step.length / whole.step.length
         })
         .collect();
-    assert!(pace[99] == 1.0 && pace[125] < 0.4 && pace[899] > 0.9, "{pace:?}");
+    assert!(pace[99] == 1.0 && pace[125] < 0.6 && pace[899] > 0.9, "{pace:?}");
 }
 
 #[test]
 fn the_first_few_stations_do_not_set_off_on_their_own() {
     let travelled = |updates| {
-        let mut run = Run::new(f32::INFINITY);
+        let mut run = Run::new(Rate::Adam(0.1));
         (0..40).map(|_| run.seal(&noise(0, 10), 0.1, updates)).sum::<f32>()
     };
-    assert!(travelled(STATIONS / 4) < 0.01 * travelled(STATIONS));
+    assert!(travelled(STATIONS / 4) < 0.05 * travelled(STATIONS));
+}
+
+#[test]
+fn a_loss_that_rises_above_its_start_slows_the_run_down() {
+    let (mut calm, mut wild) = (Run::new(Rate::Adam(0.1)), Run::new(Rate::Adam(0.1)));
+    for round in 0..100 {
+        if round == 50 {
+            wild.survey = Survey::from_iter([Sample { loss: 1.5, ..HONEST }; STATIONS as usize]);
+        }
+        calm.seal(&noise(round, 10), 0.1, STATIONS);
+        wild.seal(&noise(round, 10), 0.1, STATIONS);
+    }
+    assert!(wild.step.diverging().is_some() && calm.step.diverging().is_none());
+    assert!(wild.step.length < 0.2 * calm.step.length && wild.step.rate_share() < 0.2);
+}
+
+#[test]
+fn a_sum_that_is_heard_early_moves_the_look_ahead_as_its_seal_will() {
+    let mut run = Run::new(Rate::Sgd(0.1));
+    (0..50).for_each(|round| _ = run.seal(&noise(round, 10), 0.1, STATIONS));
+    let look = |heard: &[Heard]| {
+        let mut point = [0.0; LEN];
+        learner().look_ahead(&run.outlook(heard), &mut point);
+        point.iter().sum::<f32>()
+    };
+    let [down, up] = [5, -5].map(|push| look(&[Heard { sum: &[push; LEN], unit: 0.1 }]));
+    assert!(down < look(&[]) && look(&[]) < up);
 }
 
 #[test]
@@ -156,46 +257,51 @@ fn a_gradient_is_revised_towards_the_one_that_a_quick_step_would_have_given() {
     let loss = |point: &[f32]| (point.iter().sum::<f32>() / 10.0).exp();
     // The model sets off after the look, either in the station's favour or against it.
     for push in [1, -1] {
-        let (mut run, mut learner) = (Run::new(f32::INFINITY), Learner::new(LEN));
+        let (mut run, mut slow) = (Run::new(Rate::Adam(0.1)), learner());
         let (mut then, mut now) = ([0.0; LEN], [0.0; LEN]);
-        learner.look_ahead(&run.outlook(&[]), &mut then);
+        slow.look_ahead(&run.outlook(&[]), &mut then);
         (0..20).for_each(|_| _ = run.seal(&[push; LEN], 0.1, STATIONS));
-        let quick = Outlook { step_sweeps: 0.0, ..run.outlook(&[]) };
-        Learner::new(LEN).look_ahead(&quick, &mut now);
+        learner().look_ahead(&Outlook { step_sweeps: 0.0, ..run.outlook(&[]) }, &mut now);
 
-        let change = learner.loss_change(&run.outlook(&[]), &[loss(&then) / 10.0; LEN]);
-        let (revised, wanted) = (revision(change, loss(&then)), loss(&now) / loss(&then));
-        assert!((revised - wanted).abs() < 0.5 * (1.0 - wanted).abs(), "{revised} for {wanted}");
+        let change = slow.loss_change(&run.outlook(&[]), &[loss(&then) / 10.0; LEN]);
+        let exact = Recipe { revision: 1.0, ..Recipe::DEFAULT };
+        let (revised, wanted) =
+            (exact.revision_factor(change, loss(&then)), loss(&now) / loss(&then));
+        assert!((revised - wanted).abs() < 0.1 * (1.0 - wanted).abs(), "{revised} for {wanted}");
     }
 }
 
 #[test]
 fn a_revision_is_bounded_and_needs_a_loss() {
+    let revision = |change, loss| Recipe::DEFAULT.revision_factor(change, loss);
     assert!(revision(1e30, 1.0) < 3.0 && revision(-1e30, 1.0) > 0.1);
     for (change, loss) in [(1.0, f32::NAN), (1.0, 0.0), (1.0, -1.0), (f32::NAN, 1.0)] {
         assert_eq!(revision(change, loss), 1.0);
     }
 }
 
+fn tensors(params: &Params) -> Vec<Vec<f32>> {
+    params.tensors().into_iter().map(<[f32]>::to_vec).collect()
+}
+
 #[test]
 fn a_restored_fragment_steps_exactly_like_the_original() {
-    let mut run = Run::new(f32::INFINITY);
+    let mut run = Run::new(Rate::Sgd(0.1));
     for round in 0..40 {
-        let tensors = run.params.tensors().into_iter().map(<[f32]>::to_vec).collect();
-        let (restored, sum) = (Params::from_tensors(tensors).unwrap(), noise(round, 50));
-        run.seal(&sum, 0.1, STATIONS);
+        let (restored, sum) =
+            (Params::from_tensors(tensors(&run.params)).unwrap(), noise(round, 50));
+        assert!(run.seal(&sum, 0.1, STATIONS) > 0.0);
         assert_eq!(restored.stepped(&run.step, &sum, 0.1), run.params);
     }
-    assert!(run.params.tensors()[3].iter().any(|&covariance| covariance > 0.0));
+    assert_eq!(tensors(&run.params).concat().len(), Params::most_values(&deal(&SHAPES, 1)[0]));
 }
 
 #[test]
 fn tensors_that_do_not_fit_together_are_refused() {
-    let good =
-        || Run::new(1.0).params.tensors().into_iter().map(<[f32]>::to_vec).collect::<Vec<_>>();
-    for (at, bad) in [(1, vec![0.0; 3]), (2, vec![1e30, 1e30]), (2, vec![f32::NAN; 4]), (3, vec![])]
-    {
-        let mut tensors = good();
+    let descriptions = [[1e30, 1e30, 1.0, 0.0], [f32::NAN; 4], [28.0, 1.0, -1.0, 0.0]];
+    let lengths = [(1, vec![0.0; 3]), (2, vec![0.0; 3]), (3, vec![])];
+    for (at, bad) in descriptions.map(|bad| (4, bad.to_vec())).into_iter().chain(lengths) {
+        let mut tensors = tensors(&Run::new(Rate::Sgd(0.1)).params);
         tensors[at] = bad;
         assert_eq!(Params::from_tensors(tensors), None);
     }
@@ -203,7 +309,7 @@ fn tensors_that_do_not_fit_together_are_refused() {
 
 #[test]
 fn rounding_loses_nothing_in_the_end_and_never_breaks_the_cap() {
-    let (mut learner, scale) = (Learner::new(LEN), Scale { quant_step: 1.0, clip: f32::INFINITY });
+    let (mut learner, scale) = (learner(), Scale { quant_step: 1.0, clip: f32::INFINITY });
     let mut flush = |value: f32, cap: f32| {
         learner.add_gradient(&[value; LEN]);
         learner.flush(1.0, scale, cap)
@@ -215,15 +321,15 @@ fn rounding_loses_nothing_in_the_end_and_never_breaks_the_cap() {
 
 #[test]
 fn a_tenth_of_the_stations_cannot_move_a_setting_by_lying() {
-    let settings = |survey: &Survey| {
-        let (now, run) = (conditions(survey, 1), Run::new(1.0));
-        let round = Gathered { sum: &noise(0, 10), unit: 0.1, updates: STATIONS };
-        let step = tune::step(&now, &run.step, &run.params, round);
-        (step, tune::scale(&now, None), tune::sweep_s(survey), tune::staleness_limits(&now))
+    let settings = |samples: Vec<Sample>| {
+        let run = Run { survey: Survey::from_iter(samples), ..Run::new(Rate::Sgd(0.1)) };
+        let (now, sweep_s) = (run.conditions(), tune::sweep_s(&run.survey, &Recipe::DEFAULT));
+        let step = tune::step(&now, &run.step, STATIONS);
+        (step, tune::scale(&now, None), sweep_s, tune::staleness_limits(&now))
     };
     for lie in [1e-30, 1e30, f32::NAN, -1.0] {
         let liar = Sample { step_s: lie, commit_latency_s: lie, norm: lie, loss: lie, rows: lie };
-        let mixed = survey([HONEST; 18].into_iter().chain([liar; 2]));
-        assert_eq!(settings(&mixed), settings(&survey([HONEST; 20])), "{lie}");
+        let mixed = [[HONEST; 18].to_vec(), [liar; 2].to_vec()].concat();
+        assert_eq!(settings(mixed), settings([HONEST; 20].to_vec()), "{lie}");
     }
 }

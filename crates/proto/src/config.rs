@@ -42,6 +42,8 @@ pub(crate) const MAX_BACKLOG: u32 = 8;
 
 // The model, and the disk.
 
+/// How long a fragment may take to cross the slowest link. Each hop adds that to every gradient's delay.
+pub(crate) const FRAGMENT_TRANSIT_S: f32 = 0.015;
 /// The share of the norm bound that a sealed step may take. The rest is for the look-ahead.
 pub(crate) const STEP_SHARE: f32 = 0.5;
 /// The share of a limit that is aimed for, so that rounding cannot cross it.

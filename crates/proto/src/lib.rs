@@ -47,7 +47,7 @@ pub use state::certificates::{Certificate, Certificates};
 pub use state::chain::{Chain, Mark, Metadata};
 pub use state::checkpoint::{saved_chain, saved_params};
 pub use state::flips::Flip;
-pub use state::genesis::{Genesis, Lockstep, Relaying, Settings, first_params};
+pub use state::genesis::{Genesis, Lockstep, Relaying, Settings};
 pub use state::halt::{Corruption, Halt, STATE_VERSION};
 pub use state::layout::Layout;
 pub use state::ledger::{Account, Ledger, Span};

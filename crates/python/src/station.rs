@@ -109,6 +109,7 @@ impl Station {
         let both = py.detach(|| Ok((self.station.status()?, self.station.inspect(look)?)));
         let (status, (stations, progress)) = both.map_err(raise)?;
         let halted = status.node.halted.map(|cause| station::Error::Halted(cause).to_string());
+        let diverging = status.node.diverging.map(|diverging| diverging.to_string());
         let fields = serde_json::json!({
             "round": status.node.model_round.0,
             "stations": stations,
@@ -122,7 +123,7 @@ impl Station {
             "sent_bytes": status.sent_bytes,
             "received_bytes": status.received_bytes,
             "page": self.station.monitor_url(),
-            "trouble": halted.or(status.trouble).or(status.join_failure),
+            "trouble": halted.or(status.trouble).or(status.join_failure).or(diverging),
         });
         Ok(fields.to_string())
     }

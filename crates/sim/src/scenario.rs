@@ -2,6 +2,7 @@
 
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
+use relaywood_optim::Rate;
 use relaywood_proto::{
     Genesis, Layout, MS, Micros, Relaying, Roster, SECOND, Settings, Station, StationId, Trust,
 };
@@ -86,7 +87,7 @@ impl Scenario {
                 &initial_weights(12),
                 &[[12, 1]],
                 &roster(&machines),
-                0.1,
+                Rate::Sgd(0.1),
                 3600.0,
             ),
             machines,

@@ -6,7 +6,7 @@
 //!
 //! At one line on standard input it submits `FOLDER/RANK.f32` as a gradient, and prints a line once
 //! it has read the weights that the mean led to. At the next it works the mean out of the sealed
-//! velocity, writes it to `FOLDER/RANK.mean`, and prints another.
+//! momentum, writes it to `FOLDER/RANK.mean`, and prints another.
 
 use std::error::Error;
 use std::path::Path;
@@ -15,7 +15,7 @@ use std::sync::mpsc::{self, Receiver};
 use std::time::Duration;
 use std::{env, fs, io, thread};
 
-use relaywood_optim::Step;
+use relaywood_optim::{Rate, Step};
 use relaywood_proto::{
     self as proto, Event, Genesis, Lockstep, Node, Roster, Round, Settings, StationId, Trust,
 };
@@ -94,7 +94,7 @@ fn found(places: &[String], quant_step: f32, weights: &[f32]) -> Result<Genesis>
         quant_step: Some(quant_step),
         // The default follows the weights, which are zeros here, and would clip the vectors.
         norm_bound: 1e6,
-        ..Settings::new(weights, &[[weights.len(), 1]], &roster, 0.1, 86_400.0)
+        ..Settings::new(weights, &[[weights.len(), 1]], &roster, Rate::Sgd(0.1), 86_400.0)
     };
     Ok(Genesis::new("average".to_owned(), settings, roster, weights, |_| true))
 }
@@ -119,7 +119,7 @@ fn start(
     Ok((Station::start(config)?, seals))
 }
 
-/// Each fragment's velocity and last step. A vector's fragments follow each other in it.
+/// Each fragment's momentum and last step. A vector's fragments follow each other in it.
 fn state(node: &Node) -> Vec<(Vec<f32>, Step)> {
     let marks = node.chain().layout().fragment_ids().zip(&node.chain().metadata().marks);
     marks
@@ -127,12 +127,11 @@ fn state(node: &Node) -> Vec<(Vec<f32>, Step)> {
         .collect()
 }
 
-/// Solves `velocity = momentum × old velocity + rate × mean`.
+/// Solves `new momentum = old + share × (mean − old)`.
 fn mean(before: &[(Vec<f32>, Step)], after: &[(Vec<f32>, Step)]) -> Vec<f32> {
     let mut mean = Vec::new();
     for ((old, _), (new, step)) in before.iter().zip(after) {
-        let velocities = old.iter().zip(new);
-        mean.extend(velocities.map(|(old, new)| (new - step.momentum * old) / step.rate));
+        mean.extend(old.iter().zip(new).map(|(old, new)| old + (new - old) / step.momentum_share));
     }
     mean
 }

@@ -213,10 +213,6 @@ impl Driver {
                     }
                 }
                 Output::Event(event) => {
-                    if let (Event::Stepped { round, .. }, true) = (&event, is_large) {
-                        let fragment = node.chain().layout().fragment_of(*round);
-                        self.shared.work[fragment.index()].lock().follow(node, fragment);
-                    }
                     if let Event::Halted(Halt::Corrupt(part)) = event {
                         self.corrupt = Some(part);
                     }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use relaywood_optim::{Learner, Sample, revision};
-use relaywood_proto::{Flush, FragmentId, Layout, Node, Round, View};
+use relaywood_optim::{Learner, Recipe, Sample};
+use relaywood_proto::{Flush, FragmentId, Layout, Round, View};
 
 use crate::shared::Shared;
 use crate::{Error, Result};
@@ -26,15 +26,7 @@ pub(crate) struct Work {
 impl Work {
     pub fn new(layout: &Layout, fragment: FragmentId) -> Work {
         let new = if layout.is_large() { Learner::compact } else { Learner::new };
-        Work { learner: new(layout.len(fragment)), base: None }
-    }
-
-    /// Moves on to the fragment's newest state, which frees the old one. Otherwise a trainer that
-    /// pauses would keep a second copy of the model in memory.
-    pub fn follow(&mut self, node: &Node, fragment: FragmentId) {
-        if let Some(params) = node.params(fragment) {
-            self.learner.follow(params, node.chain().metadata().marks[fragment.index()].step);
-        }
+        Work { learner: new(layout.len(fragment), Recipe::DEFAULT), base: None }
     }
 
     /// Turns the work, if there is any, into an update's base and values.
@@ -68,8 +60,8 @@ impl Trainer {
         Trainer { shared, layout, seen, part: Vec::new(), last_submit: None, sample }
     }
 
-    /// Says how many training examples this station holds. It is optional, and lets the cluster
-    /// choose a weight decay that suits the amount of data.
+    /// Says how many training examples this station holds. It is optional. A run that was given
+    /// SGD's rate goes further beyond SGD when it knows that there is too much data to overfit.
     pub fn set_rows(&mut self, rows: usize) {
         self.sample.rows = rows as f32;
     }
@@ -147,7 +139,7 @@ impl Trainer {
     ) -> Result<()> {
         self.shared.check_working()?;
         let threads = if self.is_large() { SUBMIT_THREADS } else { 1 };
-        let revision = revision(self.loss_change(&copy), loss);
+        let revision = Recipe::DEFAULT.revision_factor(self.loss_change(&copy), loss);
         let (layout, works) = (&self.layout, &self.shared.work);
         let add = |first: usize, part: &mut Vec<f32>| {
             let mut norms = 0.0;

@@ -6,6 +6,7 @@ use std::net::{TcpListener, TcpStream};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use relaywood_optim::Rate;
 use relaywood_proto::{
     self as proto, Flip, FragmentId, Genesis, Halt, Roster, Settings, StationId, Trust, UpdateId,
 };
@@ -36,7 +37,8 @@ impl Run {
             trust: Trust::Full,
         });
         let (roster, weights) = (Roster(entries.collect()), [1.0; PARAMETERS]);
-        let settings = Settings::new(&weights, &[[weights.len(), 1]], &roster, 0.05, 600.0);
+        let settings =
+            Settings::new(&weights, &[[weights.len(), 1]], &roster, Rate::Sgd(0.05), 600.0);
         let genesis = Genesis::new("test".to_owned(), settings, roster, &weights, |_| true);
         let run = Run { folder: tempfile::tempdir().unwrap(), genesis: Arc::new(genesis) };
         for i in 0..stations {

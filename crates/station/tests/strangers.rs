@@ -5,6 +5,7 @@ use std::net::{TcpListener, TcpStream};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use relaywood_optim::Rate;
 use relaywood_proto::{self as proto, Genesis, Roster, Settings, StationId, Trust};
 use relaywood_station::monitor::Monitoring;
 use relaywood_station::{Config, Identity, Station, prepare_state};
@@ -30,7 +31,7 @@ impl Run {
             proto::Station { name, key, region: 0, address, link_mbit: 100.0, trust }
         };
         let roster = Roster([(0, Trust::Full), (1, Trust::Partial)].map(station).into());
-        let settings = Settings::new(&[1.0; 8], &[[8, 1]], &roster, 0.1, 600.0);
+        let settings = Settings::new(&[1.0; 8], &[[8, 1]], &roster, Rate::Sgd(0.1), 600.0);
         let genesis = Genesis::new("door".to_owned(), settings, roster, &[1.0; 8], |_| true);
         Run { genesis: genesis.into(), folder: tempfile::tempdir().unwrap() }
     }

@@ -3,13 +3,11 @@
 use std::collections::VecDeque;
 
 use relaywood_optim::{Conditions, Params, Scale, Step, Strip, Survey, deal, tune};
-use relaywood_task::baseline::Setup;
 
-use crate::profile::Profile;
-use crate::variant::Variant;
+use crate::Trial;
 
-/// The default norm bound, against the norm of the first weights.
-const NORM_BOUND: f32 = 1.0;
+/// As on a cluster, a new scale comes into force this many rounds after the norms that call for it.
+const SCALE_DELAY: usize = 3;
 
 /// A round that has closed.
 pub struct Closed {
@@ -28,6 +26,10 @@ pub struct Fragment {
 }
 
 impl Fragment {
+    pub fn len(&self) -> usize {
+        self.strips.iter().map(|strip| strip.range().len()).sum()
+    }
+
     pub fn gather(&self, model: &[f32]) -> Vec<f32> {
         self.strips.iter().map(|strip| &model[strip.range()]).collect::<Vec<_>>().concat()
     }
@@ -50,85 +52,70 @@ impl Fragment {
     }
 }
 
-pub struct Leader {
+pub struct Leader<'a> {
+    pub trial: &'a Trial<'a>,
     pub fragments: Vec<Fragment>,
-    pub survey: Survey,
-    pub scale: Option<Scale>,
     pub sweep_s: f64,
     pub norm_bound: f32,
+    survey: Survey,
+    /// The scale in force, and those announced after it.
+    scales: VecDeque<Scale>,
     /// The entropy of a recent sum, per parameter.
-    pub bits: f64,
-    pub profile: Profile,
-    pub variant: Variant,
-    stations: u32,
-    parameters: usize,
-    sync_rate: f32,
+    bits: f64,
 }
 
-impl Leader {
-    pub fn new(setup: &Setup, profile: &Profile, variant: Variant) -> Self {
+impl<'a> Leader<'a> {
+    pub fn new(trial: &'a Trial) -> Self {
+        let Trial { setup, profile, optimizer, .. } = trial;
         let fragment = |strips: Vec<Strip>| {
-            let shapes: Vec<_> = strips.iter().map(|s| s.shape).collect();
-            let mut fragment = Fragment { strips, rounds: VecDeque::new() };
-            let params = Params::shaped(fragment.gather(setup.weights), &shapes);
-            let step = Step::default();
-            fragment.rounds.push_back(Closed {
-                at_s: 0.0,
-                sweeps: 0,
-                sum: vec![],
-                unit: 0.0,
-                step,
-                params,
-            });
-            fragment
+            let (params, step) = (Params::new(setup.weights, &strips, optimizer), Step::default());
+            let first = Closed { at_s: 0.0, sweeps: 0, sum: vec![], unit: 0.0, step, params };
+            Fragment { strips, rounds: [first].into() }
         };
         let first_norm = setup.weights.iter().map(|w| w * w).sum::<f32>().sqrt();
-        let is_rival = profile.lock_step || variant.plain.is_some();
         let dealt = deal(&setup.mlp.shapes(), profile.fragments);
         Self {
+            trial,
             fragments: dealt.into_iter().map(fragment).collect(),
+            sweep_s: if profile.synchronous { 1.0 } else { 0.1 },
+            // One synchronous step covers many of our rounds, so our bound would hold it back.
+            norm_bound: if profile.synchronous { f32::INFINITY } else { first_norm / 2.0 },
             survey: Survey::default(),
-            scale: None,
-            sweep_s: 0.1,
-            norm_bound: if is_rival { f32::INFINITY } else { NORM_BOUND * first_norm },
+            scales: VecDeque::new(),
             bits: 5.0,
-            profile: profile.clone(),
-            variant,
-            stations: setup.task.shards.len() as u32,
-            parameters: setup.weights.len(),
-            sync_rate: setup.learning_rate,
         }
     }
 
-    pub fn parameters(&self) -> usize {
-        self.parameters
+    pub fn scale(&self) -> Option<Scale> {
+        self.scales.front().copied()
     }
 
-    pub fn conditions(&self, now_s: f64) -> Conditions<'_> {
+    fn conditions(&self, now_s: f64) -> Conditions<'_> {
+        let Trial { setup, profile, optimizer, recipe } = self.trial;
         Conditions {
             survey: &self.survey,
-            stations: self.stations,
+            stations: setup.task.shards.len() as u32,
             fragments: self.fragments.len() as u32,
-            fragment_len: (self.parameters / self.fragments.len()) as u32,
+            fragment_len: (setup.weights.len() / self.fragments.len()) as u32,
             sweep_s: self.sweep_s as f32,
-            elapsed_s: now_s as f32,
-            planned_s: self.profile.duration_s as f32,
-            sync_rate: self.sync_rate,
-            adam_rate: None,
+            done: ((now_s - self.sweep_s) / profile.duration_s) as f32,
+            rate: optimizer.rate,
+            recipe: *recipe,
             quant_step: None,
-            lockstep: self.profile.lock_step.then_some(tune::Lockstep { speed: 1.0, memory: 1.0 }),
+            synchronous: profile.synchronous,
         }
     }
 
     /// Chooses the scale and the sweep from a new survey.
     pub fn retune(&mut self, now_s: f64, survey: Survey) {
+        let Trial { setup, profile, recipe, .. } = self.trial;
         self.survey = survey;
-        self.scale = tune::scale(&self.conditions(now_s), self.scale);
-        let bits = self.bits * self.parameters as f64;
-        let for_links_s = self.profile.bits_per_s.map_or(0.0, |bits_per_s| bits / bits_per_s);
-        self.sweep_s = f64::from(tune::sweep_s(&self.survey)).max(for_links_s);
-        if self.profile.lock_step {
-            self.sweep_s = 1.0 / self.profile.steps_per_s[0] + 2.0 * self.profile.commit_s;
+        self.scales.extend(tune::scale(&self.conditions(now_s), self.scales.back().copied()));
+        self.scales.drain(..self.scales.len().saturating_sub(SCALE_DELAY));
+        if !profile.synchronous {
+            let bits = self.bits * setup.weights.len() as f64;
+            let for_links_s = profile.bits_per_s.map_or(0.0, |bits_per_s| bits / bits_per_s);
+            self.sweep_s = f64::from(tune::sweep_s(&self.survey, recipe)).max(for_links_s);
         }
     }
 
@@ -140,26 +127,16 @@ impl Leader {
         quant_step: f32,
         updates: u32,
     ) {
-        let unit = quant_step / self.stations as f32;
-        let last = self.fragments[fragment].newest();
-        let mut step = tune::step(
-            &self.conditions(now_s),
-            &last.step,
-            &last.params,
-            tune::Gathered { sum: &sum, unit, updates },
-        );
-        step = self.variant.adjust(step, self.sync_rate, (now_s / self.profile.duration_s) as f32);
-        let energy: f64 = sum.iter().map(|&value| f64::from(value).powi(2)).sum();
-        let moved = step.reach() * unit * energy.sqrt() as f32;
-        if moved > self.norm_bound {
-            step = step.slowed(self.norm_bound / moved);
-        }
-        let sweeps = last.sweeps + 1;
-        let params = last.params.stepped(&step, &sum, unit);
-        if self.profile.bits_per_s.is_some() && energy > 0.0 {
+        let (profile, conditions) = (&self.trial.profile, self.conditions(now_s));
+        let (last, unit) =
+            (self.fragments[fragment].newest(), quant_step / conditions.stations as f32);
+        let step = tune::step(&conditions, &last.step, updates);
+        let step = last.params.limited(step, self.norm_bound / 2.0);
+        let (sweeps, params) = (last.sweeps + 1, last.params.stepped(&step, &sum, unit));
+        if profile.bits_per_s.is_some() && updates > 0 {
             self.bits += 0.1 * (entropy_bits(&sum) - self.bits);
         }
-        let forgotten_s = now_s - 2.0 * (self.profile.delay_s[1] + self.profile.commit_s);
+        let forgotten_s = now_s - 2.0 * (profile.delay_s[1] + profile.commit_s);
         let fragment = &mut self.fragments[fragment];
         fragment.rounds.drain(..fragment.newest_by(forgotten_s));
         fragment.rounds.push_back(Closed { at_s: now_s, sweeps, sum, unit, step, params });
@@ -167,9 +144,9 @@ impl Leader {
 
     /// The model as a typical station has it.
     pub fn model(&self, now_s: f64) -> Vec<f32> {
-        let [near_s, far_s] = self.profile.delay_s;
-        let sealed_s = now_s - self.profile.commit_s - (near_s + far_s) / 2.0;
-        let mut model = vec![0.0; self.parameters];
+        let Trial { setup, profile, .. } = self.trial;
+        let sealed_s = now_s - profile.commit_s - (profile.delay_s[0] + profile.delay_s[1]) / 2.0;
+        let mut model = vec![0.0; setup.weights.len()];
         for fragment in &self.fragments {
             let round = &fragment.rounds[fragment.newest_by(sealed_s)];
             fragment.scatter(round.params.weights(), &mut model);

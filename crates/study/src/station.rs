@@ -1,16 +1,14 @@
 //! One station's trainer and learners, seen from the leader's clock.
 
 use rand::Rng;
-use relaywood_optim::{Heard, Learner, Outlook, Sample, Scale, revision};
-use relaywood_task::baseline::Setup;
+use relaywood_optim::{Heard, Learner, Outlook, Sample, Scale};
 use relaywood_task::{Dataset, Trainer};
 
+use crate::Trial;
 use crate::leader::Leader;
-use crate::profile::Profile;
-use crate::variant::{LocalSteps, LookAhead};
 
 /// Averaging more steps than this into one update changes little and takes long, so they are skipped.
-const MOST_STEPS_PER_SWEEP: f32 = 8.0;
+const MOST_STEPS_PER_SWEEP: f64 = 8.0;
 
 pub struct Station<'a> {
     pub delay_s: f64,
@@ -18,7 +16,6 @@ pub struct Station<'a> {
     shard: &'a Dataset,
     trainer: Trainer,
     learners: Vec<Learner>,
-    local_steps: Vec<LocalSteps>,
     /// For each fragment, when the work in its last update ended.
     covered_s: Vec<f64>,
     /// The gradient of the step under way, if there is one.
@@ -33,16 +30,16 @@ pub struct Station<'a> {
 }
 
 impl<'a> Station<'a> {
-    pub fn new(setup: &Setup<'a>, profile: &Profile, at: usize, rng: &mut impl Rng) -> Self {
+    pub fn new(leader: &Leader<'a>, at: usize, rng: &mut impl Rng) -> Self {
+        let Trial { setup, profile, .. } = leader.trial;
         let rank = (at as f64 + rng.random::<f64>()) / setup.task.shards.len() as f64;
         let ([slowest, fastest], [near_s, far_s]) = (profile.steps_per_s, profile.delay_s);
-        Self {
+        let mut station = Self {
             delay_s: rng.random_range(near_s..=far_s),
             step_s: 1.0 / (slowest * (fastest / slowest).powf(rank)),
             shard: &setup.task.shards[at],
-            trainer: Trainer::new(setup.mlp, setup.batch, rng.random()),
+            trainer: Trainer::new(setup.mlp, setup.batch, setup.minibatch_seed(at)),
             learners: Vec::new(),
-            local_steps: vec![LocalSteps::default(); profile.fragments],
             covered_s: vec![0.0; profile.fragments],
             gradient: None,
             due_s: 0.0,
@@ -50,12 +47,10 @@ impl<'a> Station<'a> {
             loss: 0.0,
             steps: 0,
             has_flushed: false,
-        }
-    }
-
-    /// Starts the trainer after the share `phase` of a step, as the lab does.
-    pub fn start(&mut self, phase: f64, leader: &Leader) {
-        self.stop_until(phase * self.step_s, leader);
+        };
+        // As in the lab, stations start out of phase.
+        station.stop_until(rng.random::<f64>() * station.step_s, leader);
+        station
     }
 
     /// A station times its steps from one gradient to the next, so at first it does not know.
@@ -65,15 +60,15 @@ impl<'a> Station<'a> {
 
     /// Forgets all work, and does none before `time_s`.
     pub fn stop_until(&mut self, time_s: f64, leader: &Leader) {
-        let lens = leader.fragments.iter().map(|f| f.newest().params.weights().len());
-        self.learners = lens.map(Learner::new).collect();
+        let lens = leader.fragments.iter().map(|fragment| fragment.len());
+        self.learners = lens.map(|len| Learner::new(len, leader.trial.recipe)).collect();
         self.covered_s.fill(time_s);
         (self.gradient, self.due_s) = (None, time_s);
     }
 
-    /// Runs the trainer up to `time_s`. In lock-step it takes just one step.
+    /// Runs the trainer up to `time_s`. In a synchronous run it takes just one step.
     pub fn train_until(&mut self, time_s: f64, leader: &Leader) {
-        if leader.profile.lock_step {
+        if leader.trial.profile.synchronous {
             self.due_s = time_s;
             self.start_step(leader);
             return self.finish_step(leader);
@@ -81,25 +76,20 @@ impl<'a> Station<'a> {
         while self.due_s <= time_s {
             self.finish_step(leader);
             self.start_step(leader);
-            self.due_s += self.step_s.max(leader.sweep_s / f64::from(MOST_STEPS_PER_SWEEP));
+            self.due_s += self.step_s.max(leader.sweep_s / MOST_STEPS_PER_SWEEP);
         }
     }
 
     fn start_step(&mut self, leader: &Leader) {
-        let mut model = vec![0.0; leader.parameters()];
+        let mut model = vec![0.0; leader.trial.setup.weights.len()];
         for (at, fragment) in leader.fragments.iter().enumerate() {
-            fragment.scatter(&self.look_ahead(leader, at), &mut model);
+            let mut point = vec![0.0; fragment.len()];
+            self.with_outlook(leader, at, |learner, now| learner.look_ahead(now, &mut point));
+            fragment.scatter(&point, &mut model);
         }
         let mut gradient = vec![0.0; model.len()];
         self.loss = self.trainer.gradient(&model, self.shard, &mut gradient);
         self.gradient = Some(gradient);
-    }
-
-    fn look_ahead(&mut self, leader: &Leader, at: usize) -> Vec<f32> {
-        let mut weights = vec![0.0; leader.fragments[at].newest().params.weights().len()];
-        self.with_outlook(leader, at, |learner, outlook| learner.look_ahead(outlook, &mut weights));
-        self.local_steps[at].shift(&leader.variant, &mut weights);
-        weights
     }
 
     fn with_outlook<T>(
@@ -108,17 +98,16 @@ impl<'a> Station<'a> {
         at: usize,
         then: impl FnOnce(&mut Learner, &Outlook) -> T,
     ) -> T {
-        let (profile, fragment) = (&leader.profile, &leader.fragments[at]);
-        let foresees = leader.variant.look_ahead == LookAhead::Full && !profile.lock_step;
+        let (profile, fragment) = (&leader.trial.profile, &leader.fragments[at]);
         let heard_s = self.due_s - self.delay_s;
         let sealed = fragment.newest_by(heard_s - profile.commit_s);
-        let newest =
-            if profile.early_sums && foresees { fragment.newest_by(heard_s) } else { sealed };
-        let heard: Vec<Heard> = (fragment.rounds.range(sealed + 1..newest + 1).zip(1..))
-            .map(|(round, sweeps_ahead)| Heard { sweeps_ahead, sum: &round.sum, unit: round.unit })
-            .collect();
+        let newest = if profile.early_sums { fragment.newest_by(heard_s) } else { sealed };
+        let unsealed = fragment.rounds.range(sealed + 1..newest + 1);
+        let heard: Vec<_> =
+            unsealed.map(|open| Heard { sum: &open.sum, unit: open.unit }).collect();
         let sealed = &fragment.rounds[sealed];
-        let sweeps = |time_s: f64| if foresees { (time_s / leader.sweep_s) as f32 } else { 0.0 };
+        let sweeps =
+            |time_s| if profile.synchronous { 0.0 } else { (time_s / leader.sweep_s) as f32 };
         let outlook = Outlook {
             params: &sealed.params,
             step: sealed.step,
@@ -138,13 +127,10 @@ impl<'a> Station<'a> {
             self.with_outlook(leader, at, |learner, outlook| learner.loss_change(outlook, part))
         };
         let change = parts.iter().enumerate().map(change).sum();
-        let revision = if leader.variant.revises() { revision(change, self.loss) } else { 1.0 };
-        for (at, mut gradient) in parts.into_iter().enumerate() {
+        let revision = leader.trial.recipe.revision_factor(change, self.loss);
+        for (learner, mut gradient) in self.learners.iter_mut().zip(parts) {
             gradient.iter_mut().for_each(|value| *value *= revision);
-            self.learners[at].add_gradient(&gradient);
-            if leader.variant.local_rate > 0.0 {
-                self.local_steps[at].add(&gradient);
-            }
+            learner.add_gradient(&gradient);
         }
         self.worked_s = self.due_s;
         self.steps += 1;
@@ -158,18 +144,16 @@ impl<'a> Station<'a> {
         let weight =
             if step_s > sweep_s { (self.worked_s - covered_s).min(step_s) / sweep_s } else { 1.0 };
         self.has_flushed = true;
-        self.local_steps[fragment].restart();
         Some(learner.flush(weight as f32, scale, f32::INFINITY))
     }
 
-    pub fn sample(&self, profile: &Profile) -> Sample {
+    pub fn sample(&self, leader: &Leader) -> Sample {
         let norms = self.learners.iter().map(Learner::norm);
-        let norm = norms.sum::<f32>() / self.learners.len() as f32;
-        let commit_latency_s = 2.0 * self.delay_s + profile.commit_s;
+        let commit_latency_s = 2.0 * self.delay_s + leader.trial.profile.commit_s;
         Sample {
             step_s: self.known_step_s() as f32,
             commit_latency_s: if self.has_flushed { commit_latency_s as f32 } else { 0.0 },
-            norm,
+            norm: norms.sum::<f32>() / self.learners.len() as f32,
             loss: self.loss,
             rows: self.shard.rows() as f32,
         }

@@ -8,9 +8,10 @@ use std::path::Path;
 use std::{fmt, fs};
 
 use anyhow::{Context, Result};
+use relaywood_task::baseline::Tuned;
 use serde::Serialize;
 
-use crate::baselines::{Baselines, MARGIN, Outcome};
+use crate::baselines::{Baselines, MARGIN};
 use crate::experiment;
 use crate::founding::Founding;
 use crate::options::Options;
@@ -87,10 +88,11 @@ fn race(scenario: &Scenario, out: &Path, tell: impl Fn(&dyn fmt::Display)) -> Re
     )?;
     let ours = experiment::run_founded(scenario, &options, &founding)?;
     tell(&ours);
-    let baselines = Baselines::new(scenario, task, mlp.clone());
+    let baselines = Baselines::new(scenario, task, mlp);
     let mark = baselines.synchronous(scenario.baseline_steps()).accuracy - MARGIN;
     tell(&"\ntuning the synchronous rival ...");
-    let course = Course { briefing: &founding.briefing, task, mlp, batch: scenario.model.batch };
+    let fragments = founding.briefing.genesis.settings.layout.fragments as usize;
+    let course = Course { baselines: &baselines, fragments };
     let trials = rival::search(&course, scenario.baseline_steps(), mark);
 
     let chosen = rival::dependable(&trials, mark);
@@ -159,7 +161,7 @@ fn virtual_curves(
     let ring_s = 2.0 * (stations - 1.0) / stations * model_mbit / slowest_mbit;
 
     let at = |step_s: f64| best.iter().map(|(steps, y)| (steps * step_s, *y)).collect();
-    let over = |outcome: Outcome, total_s: f64| {
+    let over = |outcome: Tuned, total_s: f64| {
         outcome.curve.iter().map(|(share, y)| (f64::from(*share) * total_s, *y)).collect()
     };
     let steps = scenario.baseline_steps();

@@ -8,10 +8,12 @@ use plotters::coord::types::RangedCoordf64;
 use plotters::prelude::*;
 use plotters::style::text_anchor::{HPos, Pos, VPos};
 
+use relaywood_task::baseline::Tuned;
+
 use super::Report;
 use super::timeline::Slice;
 use crate::audit::Effect;
-use crate::baselines::{MARGIN, Outcome};
+use crate::baselines::MARGIN;
 
 pub const BLUE: RGBColor = RGBColor(0x0a, 0x66, 0xb2);
 pub const GREEN: RGBColor = RGBColor(0x2f, 0x8f, 0x6b);
@@ -67,7 +69,7 @@ impl Report {
 
     /// The whole climb, and beside it the last few points, where the pass mark can be told apart.
     pub(super) fn accuracy_chart(&self) -> Result<String> {
-        let over_time = |outcome: &Option<Outcome>| -> Vec<(f64, f64)> {
+        let over_time = |outcome: &Option<Tuned>| -> Vec<(f64, f64)> {
             let points = outcome.iter().flat_map(|outcome| &outcome.curve);
             points
                 .map(|&(share, y)| (f64::from(share) * self.scenario.duration_s, y.into()))

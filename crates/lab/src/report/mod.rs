@@ -11,10 +11,11 @@ use std::fs;
 use anyhow::{Context, Result};
 use rayon::prelude::*;
 use relaywood_proto::{Digest, Layout, Plan, StationId};
+use relaywood_task::baseline::Tuned;
 use serde::Serialize;
 
 use crate::audit::{Audit, Evidence, Records};
-use crate::baselines::{Baselines, MARGIN, Outcome};
+use crate::baselines::{Baselines, MARGIN};
 use crate::clock::seconds;
 use crate::folder::Folder;
 use crate::founding::Founding;
@@ -46,10 +47,14 @@ pub struct Report {
     accuracy: f32,
     worst_station_accuracy: f32,
     baseline_accuracy: Option<f32>,
+    /// That of Relaywood's own optimiser, tuned and run synchronously.
+    second_baseline_accuracy: Option<f32>,
     gossip_accuracy: Option<f32>,
     time_to_pass_mark_s: Option<f64>,
     norm_bound: f32,
     step_rate: f64,
+    /// The speed that each station drew.
+    steps_per_s: Vec<f64>,
     #[serde(flatten)]
     audit: Audit,
     #[serde(flatten)]
@@ -58,8 +63,9 @@ pub struct Report {
     parent_changes: BTreeMap<String, u64>,
     curve: Curve,
     sealing: Vec<timeline::Slice>,
-    baseline: Option<Outcome>,
-    gossip: Option<Outcome>,
+    baseline: Option<Tuned>,
+    second_baseline: Option<Tuned>,
+    gossip: Option<Tuned>,
     /// When training began, on the clock of the stations' records.
     go_us: u64,
     /// For each fragment, the spans of the flat model that make it up.
@@ -97,7 +103,7 @@ impl Report {
         let models = Models::read(founding)?;
         let accuracy =
             Spread::from_iter(models.accuracies.iter().copied().map(f64::from)).p50 as f32;
-        let (baseline, gossip) = run_baselines(scenario, options, founding);
+        let [baseline, second_baseline, gossip] = run_baselines(scenario, options, founding);
         let given = scenario.script.as_ref().and_then(|script| script.baseline);
         let baseline_accuracy = baseline.as_ref().map(|baseline| baseline.accuracy).or(given);
         let (fragments, norm_bound) =
@@ -137,10 +143,12 @@ impl Report {
             accuracy,
             worst_station_accuracy: models.accuracies.into_iter().reduce(f32::min).unwrap_or(0.0),
             baseline_accuracy,
+            second_baseline_accuracy: second_baseline.as_ref().map(|second| second.accuracy),
             gossip_accuracy: gossip.as_ref().map(|gossip| gossip.accuracy),
             time_to_pass_mark_s: baseline_accuracy.and_then(|b| time_to_stay(&curve, b - MARGIN)),
             norm_bound,
             step_rate: seen.watch.overall().rate().unwrap_or(0.0),
+            steps_per_s: founding.briefing.steps_per_s.clone(),
             audit,
             costs: Costs::of(&seen),
             rejected_by_sender: total(records.stations.iter().map(|record| &record.rejected)),
@@ -148,6 +156,7 @@ impl Report {
             curve,
             sealing: timeline::slices(&seen, &records),
             baseline,
+            second_baseline,
             gossip,
             go_us: seen.go_us,
             layout: spans(&genesis.settings.layout),
@@ -192,11 +201,14 @@ fn run_baselines(
     scenario: &Scenario,
     options: &Options,
     founding: &Founding,
-) -> (Option<Outcome>, Option<Outcome>) {
-    let Some((task, mlp)) = founding.workload.built_in() else { return (None, None) };
-    let baselines = Baselines::new(scenario, task, mlp);
-    let synchronous = options.baseline.then(|| baselines.synchronous(scenario.baseline_steps()));
-    (synchronous, options.gossip.then(|| baselines.gossip()))
+) -> [Option<Tuned>; 3] {
+    let Some((task, mlp)) = founding.workload.built_in() else { return [None, None, None] };
+    let (baselines, steps) = (Baselines::new(scenario, task, mlp), scenario.baseline_steps());
+    let (sgd, own) = rayon::join(
+        || options.baseline.then(|| baselines.synchronous(steps)),
+        || options.baseline.then(|| baselines.own_optimiser(steps)),
+    );
+    [sgd, own, options.gossip.then(|| baselines.gossip())]
 }
 
 fn spans(layout: &Layout) -> Vec<Vec<[usize; 2]>> {

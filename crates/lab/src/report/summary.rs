@@ -23,9 +23,11 @@ impl Display for Report {
 impl Report {
     fn learning(&self, f: &mut Formatter) -> Result {
         write!(f, "accuracy   {:.2}%", self.accuracy)?;
-        for (name, accuracy) in
-            [("baseline", self.baseline_accuracy), ("gossip", self.gossip_accuracy)]
-        {
+        for (name, accuracy) in [
+            ("baseline", self.baseline_accuracy),
+            ("our optimiser in lock-step", self.second_baseline_accuracy),
+            ("gossip", self.gossip_accuracy),
+        ] {
             accuracy.map_or(Ok(()), |accuracy| write!(f, ", {name} {accuracy:.2}%"))?;
         }
         match self.time_to_pass_mark_s {

@@ -182,6 +182,6 @@ fn alter(chain: &Chain, message: &mut Message, change: impl Fn(i32) -> i32) {
 fn poison(chain: &Chain, message: &mut Message) {
     alter(chain, message, |_| f32::NAN.to_bits() as i32);
     if let Message::Sealed { seal, .. } = message {
-        Arc::make_mut(seal).step.iter_mut().for_each(|step| step.rate = f32::NAN);
+        Arc::make_mut(seal).step.iter_mut().for_each(|step| step.length = f32::NAN);
     }
 }

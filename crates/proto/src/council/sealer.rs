@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use relaywood_optim::{Conditions, Survey, tune};
+use relaywood_optim::{Conditions, Recipe, Survey, tune};
 
 use crate::config::{
     FULL_LINK, LARGE_SUMS_LINK_SHARE, MAX_ARREARS, MAX_OPENED, MAX_STRETCH, MAX_WINDOW,
@@ -177,7 +177,7 @@ impl Sealer {
         }
 
         let conditions = self.conditions(now, desk, id);
-        let new_round_params = self.new_round_params(desk.settings, &conditions, id);
+        let new_round_params = self.new_round_params(desk.settings, &conditions);
         amendments.extend(new_round_params.map(Amendment::RoundParams));
         if new_round_params
             .zip(self.tip.latest_round_params())
@@ -218,14 +218,8 @@ impl Sealer {
             let previous = self.tip.metadata().marks[id.index()].step;
             let expected = conditions.survey.updates_per_sweep(conditions.sweep_s);
             let updates = self.participation.count(&manifest, self.tip.roster(), expected);
-            let gathered = tune::Gathered { sum: &vector.0, unit: seal.unit(), updates };
-            let step = tune::step(&conditions, &previous, &before.params, gathered);
-            seal.step = Some(bounded(
-                step,
-                &before.params,
-                (&vector, seal.unit()),
-                desk.settings.norm_bound,
-            ));
+            let step = tune::step(&conditions, &previous, updates);
+            seal.step = Some(bounded(step, &before.params, desk.settings.norm_bound));
         }
 
         let after = desk.replica.stepped(&before, &seal, &vector);
@@ -258,12 +252,11 @@ impl Sealer {
             fragments: self.tip.layout().fragments,
             fragment_len: self.tip.layout().len(id) as u32,
             sweep_s: seconds(self.sweep()),
-            elapsed_s: seconds(now - self.clock_zero),
-            planned_s: self.tip.planned_s(desk.settings),
-            sync_rate: desk.settings.sync_rate,
-            adam_rate: desk.settings.adam_rate,
+            done: seconds(now - self.clock_zero) / self.tip.planned_s(desk.settings).max(1e-3),
+            rate: desk.settings.optimizer.rate,
+            recipe: Recipe::DEFAULT,
             quant_step: desk.settings.quant_step,
-            lockstep: None,
+            synchronous: false,
         };
         // A synchronous run's first sweep is not a step.
         let taken = (self.tip.round().0 / u64::from(timed.fragments)).saturating_sub(1);
@@ -280,12 +273,7 @@ impl Sealer {
     }
 
     /// Round parameters to announce, if they have changed enough and the last change has come into force.
-    fn new_round_params(
-        &self,
-        settings: &Settings,
-        now: &Conditions,
-        id: FragmentId,
-    ) -> Option<RoundParams> {
+    fn new_round_params(&self, settings: &Settings, now: &Conditions) -> Option<RoundParams> {
         if self.tip.metadata().round_params.len() > 1 {
             return None;
         }
@@ -297,12 +285,9 @@ impl Sealer {
             .unwrap_or(bound.min(settings.refuse_after.unwrap_or(u32::MAX)));
         let refuse_after = settings.refuse_after.unwrap_or(refuse_after.max(staleness_bound));
 
-        // An update is clipped to half the cap. The slowest station's must fit, unless it alone would
-        // carry the model past the norm bound.
+        // An update is clipped to half the cap. The slowest station's must fit.
         let slowest_weight = 2.0 + 2.0 * now.survey.step_s(0.98) / now.sweep_s;
-        let reach = self.tip.metadata().marks[id.index()].step.reach();
-        let within_bound = settings.norm_bound * now.stations as f32 / reach.max(f32::MIN_POSITIVE);
-        let wanted = (2.0 * scale.clip * slowest_weight).min(within_bound);
+        let wanted = 2.0 * scale.clip * slowest_weight;
         let cap_age = self.tip.layout().age(self.cap_fell_at, self.tip.round());
         let cap = match current.map(|round_params| round_params.cap) {
             _ if settings.norm_bound.is_infinite() => f32::INFINITY,
@@ -358,7 +343,7 @@ impl Sealer {
     fn wanted_period(&mut self, desk: &Desk) -> Micros {
         let (survey, settings) = (&desk.summary.survey, desk.settings);
         let fragments = settings.layout.fragments as f32;
-        let for_learning = micros(tune::sweep_s(survey) / fragments);
+        let for_learning = micros(tune::sweep_s(survey, &Recipe::DEFAULT) / fragments);
         let share =
             if settings.layout.is_large() { LARGE_SUMS_LINK_SHARE } else { SUMS_LINK_SHARE };
         let for_links = (self.round_bytes * 8.0 / desk.bottleneck_mbit / share) as Micros;

@@ -153,7 +153,7 @@ impl Origin {
         let ours = sums.iter().filter(|(round, _)| layout.fragment_of(*round) == id);
         let heard = ours.filter_map(|(round, open)| {
             let unit = chain.round_params(round)?.scale.quant_step / stations as f32;
-            Some((layout.age(next, round) + 1, open.total()?.clone(), unit))
+            Some((open.total()?.clone(), unit))
         });
         // However long we have been cut off, the model has only been seen to move as far as the horizon.
         let reachable =

@@ -13,8 +13,8 @@ pub struct View {
     pub base: Round,
     pub(crate) params: Arc<Params>,
     pub(crate) step: Step,
-    /// For each open round: how many sweeps ahead it is, its sum so far, and what a step of that is worth.
-    pub(crate) heard: Vec<(u32, Arc<Vector>, f32)>,
+    /// For each open round: its sum so far, and what a step of that is worth.
+    pub(crate) heard: Vec<(Arc<Vector>, f32)>,
     pub(crate) lead_sweeps: f32,
     pub(crate) sweep_s: f32,
     /// The rounds of this fragment sealed so far.
@@ -40,9 +40,8 @@ impl View {
     }
 
     fn with_outlook<T>(&self, step_s: f32, then: impl FnOnce(&Outlook) -> T) -> T {
-        let heard: Vec<_> = (self.heard.iter())
-            .map(|(ahead, sum, unit)| Heard { sweeps_ahead: *ahead, sum: &sum.0, unit: *unit })
-            .collect();
+        let heard: Vec<_> =
+            (self.heard.iter()).map(|(sum, unit)| Heard { sum: &sum.0, unit: *unit }).collect();
         let outlook = Outlook {
             params: &self.params,
             step: self.step,

@@ -196,6 +196,11 @@ impl Chain {
         covering.filter(|_| open).map(|(_, round_params)| *round_params)
     }
 
+    /// The optimiser's step in the fragment that was sealed last.
+    pub fn latest_step(&self) -> Step {
+        self.metadata.marks[self.layout.fragment_of(self.round()).index()].step
+    }
+
     /// The round parameters that were announced last.
     pub fn latest_round_params(&self) -> Option<RoundParams> {
         self.metadata.round_params.last().map(|(_, round_params)| *round_params)

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use relaywood_optim::Scale;
+use relaywood_optim::{Rate, Scale};
 
 use crate::{
     Chain, Digest, Entry, Genesis, Incarnation, Keys, Metadata, PackedManifest, PublicKey, Roster,
@@ -41,7 +41,7 @@ pub fn genesis() -> Genesis {
     let (name, key, address) = (String::new(), PublicKey([0; 32]), Some(String::new()));
     let station = Station { name, key, region: 0, address, link_mbit: 1.0, trust: Trust::Full };
     let roster = Roster(vec![station]);
-    let settings = Settings::new(&[0.0], &[[1, 1]], &roster, 0.1, 60.0);
+    let settings = Settings::new(&[0.0], &[[1, 1]], &roster, Rate::Sgd(0.1), 60.0);
     Genesis::new(String::new(), settings, roster, &[0.0], |_| true)
 }
 

@@ -1,6 +1,6 @@
 //! What is fixed when a run is founded.
 
-use relaywood_optim::{Conditions, Params, tune};
+use relaywood_optim::{Conditions, Optimizer, Params, Recipe};
 use serde::{Deserialize, Serialize};
 
 use crate::{Digest, Layout, Micros, PublicKey, Roster, Sponsors, StationId};
@@ -27,20 +27,20 @@ pub struct Lockstep {
     pub steps: u32,
     /// Multiplies the distance moved in a step.
     pub speed: f32,
-    /// Multiplies the number of steps that momentum remembers.
+    /// Multiplies the number of steps that momentum remembers at first.
     pub memory: f32,
 }
 
 impl Lockstep {
+    /// The recipe that it trains with.
+    pub fn recipe(&self) -> Recipe {
+        Recipe::synchronous(self.speed, self.memory)
+    }
+
     /// The conditions after `taken` steps. A synchronous run tells the time in steps.
-    pub fn conditions<'a>(&self, timed: Conditions<'a>, taken: u64) -> Conditions<'a> {
-        Conditions {
-            sweep_s: 1.0,
-            elapsed_s: taken as f32,
-            planned_s: self.steps as f32,
-            lockstep: Some(tune::Lockstep { speed: self.speed, memory: self.memory }),
-            ..timed
-        }
+    pub(crate) fn conditions<'a>(&self, timed: Conditions<'a>, taken: u64) -> Conditions<'a> {
+        let done = taken as f32 / self.steps as f32;
+        Conditions { sweep_s: 1.0, done, recipe: self.recipe(), synchronous: true, ..timed }
     }
 }
 
@@ -51,10 +51,8 @@ pub struct Settings {
     pub model: String,
     /// The model's size and fragments.
     pub layout: Layout,
-    /// The rate that suits synchronous SGD with momentum 0.9 on this task.
-    pub sync_rate: f32,
-    /// The rate that suits synchronous Adam, if that is what the user knows.
-    pub adam_rate: Option<f32>,
+    /// The user's learning rate and weight decay.
+    pub optimizer: Optimizer,
     /// How long training is meant to take. The rate falls towards the end.
     pub planned_s: f32,
     /// The L2 distance that one message can move the model. Infinity lifts every limit on norms.
@@ -90,12 +88,18 @@ impl Settings {
         self.layout.busy_time() * Micros::from(rounds)
     }
 
+    /// Each fragment's state in a model that starts at `weights`.
+    pub fn first_params(&self, weights: &[f32]) -> impl Iterator<Item = Params> {
+        let first = |fragment| Params::new(weights, self.layout.strips(fragment), &self.optimizer);
+        self.layout.fragment_ids().map(first)
+    }
+
     /// The defaults for a model that starts at `weights`. See [`Layout::new`] for the `shapes`.
     pub fn new(
         weights: &[f32],
         shapes: &[[usize; 2]],
         roster: &Roster,
-        sync_rate: f32,
+        optimizer: impl Into<Optimizer>,
         planned_s: f32,
     ) -> Settings {
         let slowest_mbit = roster.iter().map(|(_, s)| s.link_mbit).fold(f32::INFINITY, f32::min);
@@ -103,8 +107,7 @@ impl Settings {
         Settings {
             model: String::new(),
             layout: Layout::choose(shapes, slowest_mbit),
-            sync_rate,
-            adam_rate: None,
+            optimizer: optimizer.into(),
             planned_s,
             // A sealed step gets half of this: far more than an honest round needs, and far less
             // than would erase the model.
@@ -147,14 +150,4 @@ impl Genesis {
     pub fn digest(&self) -> Digest {
         Digest::of(self)
     }
-}
-
-/// Each fragment's state in a model that starts at `weights`.
-pub fn first_params(layout: &Layout, weights: &[f32]) -> impl Iterator<Item = Params> {
-    layout.fragment_ids().map(move |fragment| {
-        let mut part = Vec::with_capacity(layout.len(fragment));
-        layout.gather(fragment, weights, &mut part);
-        let shapes: Vec<_> = layout.strips(fragment).iter().map(|strip| strip.shape).collect();
-        Params::shaped(part, &shapes)
-    })
 }

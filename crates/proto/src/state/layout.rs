@@ -6,7 +6,9 @@ use std::sync::Arc;
 use relaywood_optim::{Strip, deal};
 use serde::{Deserialize, Serialize};
 
-use crate::config::{LARGE_MODEL, MAX_FRAGMENT_LEN, NOMINAL_BITS, WORKED_PER_US};
+use crate::config::{
+    FRAGMENT_TRANSIT_S, LARGE_MODEL, MAX_FRAGMENT_LEN, NOMINAL_BITS, WORKED_PER_US,
+};
 use crate::{FragmentId, Micros, Round};
 
 /// The model's parameters are one flat list, dealt out to the fragments in strips of whole rows.
@@ -60,7 +62,8 @@ impl Layout {
     pub fn choose(shapes: &[[usize; 2]], slowest_mbit: f32) -> Layout {
         let parameters = count(shapes);
         let transit_s = parameters as f32 * NOMINAL_BITS / (slowest_mbit * 1e6);
-        let for_links = ((transit_s / 0.08) as usize).clamp(1, 8).min(parameters.div_ceil(1024));
+        let for_links =
+            ((transit_s / FRAGMENT_TRANSIT_S) as usize).clamp(1, 8).min(parameters.div_ceil(1024));
         Layout::new(shapes, for_links.max(parameters.div_ceil(MAX_FRAGMENT_LEN)) as u32)
     }
 

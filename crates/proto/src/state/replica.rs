@@ -208,7 +208,7 @@ impl Replica {
         sum: &Vector,
         after: Option<&Fragment>,
     ) -> Result<(Fragment, f32), Rejection> {
-        bound::check_reach(seal, sum, self.norm_bound)?;
+        bound::check_step(seal)?;
         let after = after.cloned().unwrap_or_else(|| self.stepped(before, seal, sum));
         if after.digest != seal.state {
             return Err(Rejection::Mismatch("the seal's digest of the state"));
@@ -270,13 +270,18 @@ impl Replica {
 
 #[cfg(test)]
 mod tests {
+    use relaywood_optim::{Rate, deal};
+
     use super::*;
     use crate::state::fixtures::chain_at;
 
     const ONLY: FragmentId = FragmentId(0);
 
     fn state(round: u64, weight: f32) -> Fragment {
-        Fragment::new(Round(round), Params::shaped(vec![weight], &[[1, 1]]))
+        Fragment::new(
+            Round(round),
+            Params::new(&[weight], &deal(&[[1, 1]], 1)[0], &Rate::Sgd(0.1).into()),
+        )
     }
 
     #[test]

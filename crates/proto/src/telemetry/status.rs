@@ -1,5 +1,6 @@
 //! What a node says of itself to the process around it.
 
+use relaywood_optim::Diverging;
 use serde::{Deserialize, Serialize};
 
 use crate::council::{Consensus, Council};
@@ -48,6 +49,10 @@ pub struct Status {
     pub at_rest: bool,
     /// Whether the operator's run has had its training time, so that the trainer should stop.
     pub over: bool,
+    /// How high the run's loss is, if it has exploded or is well above its start.
+    pub diverging: Option<Diverging>,
+    /// The share of its learning rate that the run uses. It is under 1 for a while after that.
+    pub rate_share: f32,
     /// Whether the run has closed, and its model is final.
     pub closed: bool,
     /// Why the station has halted, if it has.
@@ -90,6 +95,8 @@ impl Status {
             unstable: origin.unstable() as u32,
             at_rest: chain.metadata().marks.iter().all(|mark| mark.at_rest),
             over: chain.is_over(cx.settings()),
+            diverging: chain.latest_step().diverging(),
+            rate_share: chain.latest_step().rate_share(),
             closed: chain.metadata().admin.closed,
             halted: cx.effects.halted(),
             period: place.period(),

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use crate::council::seats;
-use crate::{Digest, Genesis, Plan, Roster, Settings, Sponsors, StationId, first_params};
+use crate::{Digest, Genesis, Plan, Roster, Settings, Sponsors, StationId};
 
 impl Genesis {
     /// Founds a run. The council is chosen among the stations for which `present` holds; if that
@@ -26,7 +26,7 @@ impl Genesis {
         let leaves = roster.iter().map(|(id, _)| id).filter(|id| !roster.is_trusted(*id));
         let parent = |leaf| plan.parent(leaf).or(council.first().copied());
         let sponsors = Sponsors::planned(leaves.filter_map(|leaf| Some((leaf, parent(leaf)?))));
-        let initial = first_params(&settings.layout, weights).map(|p| Digest::of_params(&p));
+        let initial = settings.first_params(weights).map(|p| Digest::of_params(&p));
         Genesis { name, initial: initial.collect(), settings, roster, council, sponsors }
     }
 }

@@ -130,7 +130,7 @@ impl Digest {
         Digest::of_bytes(&crate::encode(value))
     }
 
-    /// The hash of a fragment's weights and momentum, as little-endian floats.
+    /// The hash of a fragment's weights and optimiser state, as little-endian floats.
     pub fn of_params(params: &relaywood_optim::Params) -> Digest {
         Digest::of_parts(params.tensors().into_iter().map(bytemuck::cast_slice))
     }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use relaywood_optim::Params;
 use serde::{Deserialize, Serialize};
 use strum::EnumDiscriminants;
 
@@ -82,7 +83,7 @@ pub enum Message {
         edge: EdgeId,
         /// The fragment.
         fragment: FragmentId,
-        /// Its weights and momentum, as little-endian floats.
+        /// Its weights and optimiser state, as little-endian floats.
         tensors: Vec<Bytes>,
     },
     /// From a child in a synchronous run: its branch has nothing more for this round.
@@ -234,7 +235,8 @@ impl Report {
 impl Message {
     /// The most bytes that an honest message takes. Check a frame's length before allocating it.
     pub fn max_len(layout: &Layout, stations: usize) -> usize {
-        (1 << 20) + 24 * layout.longest() + 2048 * stations
+        let snapshot = layout.fragment_ids().map(|id| 4 * Params::most_values(layout.strips(id)));
+        (1 << 20) + snapshot.max().unwrap_or(0).max(24 * layout.longest()) + 2048 * stations
     }
 
     /// The same for a partly trusted sender, whose longest message is a parcel of its own.

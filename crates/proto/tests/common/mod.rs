@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use relaywood_optim::Rate;
 use relaywood_proto::{
     Digest, Genesis, Keys, Node, NodeConfig, PublicKey, Roster, Settings, Signature, Station,
     StationId, Trust, founding_writes,
@@ -34,7 +35,7 @@ pub fn genesis() -> Genesis {
         trust,
     };
     let roster = Roster([(0, Trust::Full), (1, Trust::Partial)].map(station).into());
-    let mut settings = Settings::new(&[1.0; LEN], &[[LEN, 1]], &roster, 0.1, 3600.0);
+    let mut settings = Settings::new(&[1.0; LEN], &[[LEN, 1]], &roster, Rate::Sgd(0.1), 3600.0);
     (settings.round_ms, settings.norm_bound) = (Some(ROUND_MS), 1e6);
     Genesis::new("bench".into(), settings, roster, &[1.0; LEN], |_| true)
 }

@@ -1,4 +1,4 @@
-//! No round moves the weights further than the norm bound, momentum included.
+//! No round moves the weights further than the norm bound.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

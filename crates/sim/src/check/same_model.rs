@@ -31,15 +31,8 @@ pub struct SameModel {
 
 impl SameModel {
     pub fn new(scenario: &Scenario) -> SameModel {
-        let (layout, weights) = (scenario.settings.layout.clone(), scenario.weights());
-        let first = |fragment| {
-            let mut part = Vec::new();
-            layout.gather(fragment, &weights, &mut part);
-            let shapes: Vec<_> = layout.strips(fragment).iter().map(|strip| strip.shape).collect();
-            Params::shaped(part, &shapes)
-        };
         let stations = scenario.machines.len();
-        let firsts: Vec<_> = layout.fragment_ids().map(first).collect();
+        let firsts: Vec<_> = scenario.settings.first_params(&scenario.weights()).collect();
         SameModel {
             stations: stations as u32,
             removal_commanded: false,

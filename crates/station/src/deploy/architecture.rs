@@ -2,16 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use relaywood_optim::{Group, Optimizer, Rate};
 use relaywood_proto::{Genesis, Roster, Settings};
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, Result};
 
-/// What is assumed where a rate for SGD is needed, and only Adam's is known.
-const USUAL_SGD_RATE: f32 = 0.1;
-
 /// One of the model's trained tensors.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Tensor {
     /// Its name, as in a PyTorch `state_dict`.
     pub name: String,
@@ -20,28 +18,26 @@ pub struct Tensor {
     /// Its other names, if it is tied.
     #[serde(default)]
     pub aliases: Vec<String>,
+    /// Its share of the rate, and its weight decay.
+    #[serde(default)]
+    pub group: Group,
 }
 
 impl Tensor {
     /// A tensor with one name.
     pub fn new(name: &str, shape: &[usize]) -> Tensor {
-        Tensor { name: name.to_owned(), shape: shape.to_vec(), aliases: Vec::new() }
+        Tensor {
+            name: name.to_owned(),
+            shape: shape.to_vec(),
+            aliases: Vec::new(),
+            group: Group::default(),
+        }
     }
 
     /// How many values it has.
     pub fn parameters(&self) -> usize {
         self.shape.iter().product()
     }
-}
-
-/// The learning rate that suits synchronous training.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Rate {
-    /// For SGD with momentum 0.9.
-    Sgd(f32),
-    /// For Adam or AdamW.
-    Adam(f32),
 }
 
 /// All that must be the same about the model at every station. The Python package puts it in a
@@ -73,12 +69,10 @@ impl Architecture {
         rate: Rate,
         planned_s: f32,
     ) -> Settings {
-        let (sync_rate, adam_rate) = match rate {
-            Rate::Sgd(rate) => (rate, None),
-            Rate::Adam(rate) => (USUAL_SGD_RATE, Some(rate)),
-        };
-        let settings = Settings::new(weights, &self.matrices(), roster, sync_rate, planned_s);
-        Settings { model: self.describe(), adam_rate, ..settings }
+        let groups = self.tensors.iter().map(|tensor| tensor.group).collect();
+        let settings =
+            Settings::new(weights, &self.matrices(), roster, Optimizer { rate, groups }, planned_s);
+        Settings { model: self.describe(), ..settings }
     }
 
     /// The form that it takes in a run's settings.
@@ -103,7 +97,7 @@ impl Architecture {
     /// Checks that a station's model has this run's tensors, in any order, and names all that differ.
     pub fn check(&self, station: &Architecture) -> Result<()> {
         let mut differences = Vec::new();
-        for Tensor { name, shape, aliases } in &self.tensors {
+        for Tensor { name, shape, aliases, group } in &self.tensors {
             match station.find(name) {
                 None => differences.push(format!("{name} {shape:?} is in the run, but not here")),
                 Some(Tensor { shape: here, .. }) if here != shape => {
@@ -113,6 +107,9 @@ impl Architecture {
                     differences.push(format!(
                         "{name} is tied to {aliases:?} in the run, but to {here:?} here"
                     ));
+                }
+                Some(Tensor { group: here, .. }) if here != group && !self.notes.is_empty() => {
+                    differences.push(format!("{name} has {group} in the run, but {here} here"));
                 }
                 Some(_) => {}
             }

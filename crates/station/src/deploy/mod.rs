@@ -11,7 +11,7 @@ mod invitation;
 mod operator;
 mod weights;
 
-pub use architecture::{Architecture, Rate, Tensor};
+pub use architecture::{Architecture, Tensor};
 pub use card::Card;
 pub use folder::{Exported, Folder, Local};
 pub use operator::{Founding, Operator, Recovery};

@@ -43,6 +43,8 @@ impl Throttle {
 pub(crate) struct Logger {
     refusals: Throttle,
     rejections: Throttle,
+    /// When to say next that the run is diverging.
+    divergence_at: Micros,
 }
 
 impl Logger {
@@ -63,6 +65,11 @@ impl Logger {
             }
             Event::Applied { seal, manifest, .. } => {
                 debug!(round = seal.round.0, updates = manifest.len(), "applied a seal");
+                let diverging = seal.step.and_then(|step| step.diverging());
+                if let Some(diverging) = diverging.filter(|_| shared.now() >= self.divergence_at) {
+                    self.divergence_at = shared.now() + 60 * SECOND;
+                    warn!(round = seal.round.0, "{diverging}");
+                }
                 for amendment in &seal.amendments {
                     debug!(round = seal.round.0, ?amendment, "the council amended the run");
                 }

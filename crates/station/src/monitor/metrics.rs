@@ -115,6 +115,17 @@ impl Scrape {
         let (cause, halted) = node.halted.map_or(("", 0.0), |cause| (cause.name(), 1.0));
         self.put_all("halted", "Whether bad state has stopped it.", ["cause"], [([cause], halted)]);
         self.put("corruptions_total", "Flipped bits found here.", status.corruptions as f64);
+        let diverging = node.diverging.is_some();
+        self.put(
+            "run_diverging",
+            "Whether the loss has exploded or is well above its start.",
+            diverging,
+        );
+        self.put(
+            "run_rate_share",
+            "The share of its learning rate that the run uses.",
+            node.rate_share,
+        );
         self.put("trainer_steps_total", "Gradients submitted.", status.steps as f64);
         self.put("updates_accepted_total", "Own updates made durable.", status.accepted as f64);
         self.put(

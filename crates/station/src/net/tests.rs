@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use relaywood_optim::Rate;
 use relaywood_proto::{self as proto, Digest, Genesis, Roster, Settings, StationId, Trust};
 
 use super::greeting::{self, Answer, Hello, MAX_GREETING_LEN};
@@ -26,7 +27,7 @@ fn genesis() -> Arc<Genesis> {
     };
     let entries = [(HOST, Trust::Full), (WELCOME, Trust::Partial), (REMOVED, Trust::Removed)];
     let roster = Roster(entries.map(station).into());
-    let settings = Settings::new(&[1.0; 8], &[[8, 1]], &roster, 0.1, 600.0);
+    let settings = Settings::new(&[1.0; 8], &[[8, 1]], &roster, Rate::Sgd(0.1), 600.0);
     Arc::new(Genesis::new("door".to_owned(), settings, roster, &[1.0; 8], |_| true))
 }
 

@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use relaywood_optim::Rate;
 use relaywood_proto::{self as proto, Event, Genesis, Roster, Seal, Settings, Signature, Trust};
 
 use super::*;
@@ -17,7 +18,7 @@ fn config(folder: &tempfile::TempDir) -> Config {
         link_mbit: 100.0,
         trust: Trust::Full,
     }]);
-    let settings = Settings::new(&[1.0; 8], &[[8, 1]], &roster, 0.1, 600.0);
+    let settings = Settings::new(&[1.0; 8], &[[8, 1]], &roster, Rate::Sgd(0.1), 600.0);
     let genesis = Genesis::new("record".to_owned(), settings, roster, &[1.0; 8], |_| true);
     let [state, record] = ["state", "record"].map(|name| folder.path().join(name));
     Config::new(genesis.into(), identity, state, record)

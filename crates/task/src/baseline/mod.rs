@@ -4,26 +4,20 @@
 //! All use Nesterov momentum of 0.9, a short warm-up and cosine decay. They run on rayon's
 //! current pool, and their results do not depend on its size.
 
+mod cache;
 mod gossip;
 mod relay_sgd;
 mod synchronous;
 
 use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
 
+pub use cache::cached;
 pub use gossip::gossip;
 pub use relay_sgd::relay_sgd;
 pub use synchronous::{synchronous, synchronous_at};
 
 use crate::{Dataset, Mlp, Task, Trainer};
-
-/// The code that decides a baseline's result. Hash it into the key of any cache of results.
-pub const SOURCE: [&str; 5] = [
-    include_str!("../mlp.rs"),
-    include_str!("mod.rs"),
-    include_str!("gossip.rs"),
-    include_str!("relay_sgd.rs"),
-    include_str!("synchronous.rs"),
-];
 
 const MOMENTUM: f32 = 0.9;
 const WARM_UP_SHARE: f32 = 0.05;
@@ -54,7 +48,7 @@ pub struct Setup<'a> {
 pub type Curve = Vec<(f32, f32)>;
 
 /// A baseline at its best rate.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Tuned {
     /// The final test accuracy, in percent.
     pub accuracy: f32,
@@ -67,7 +61,7 @@ pub struct Tuned {
 }
 
 /// Doubles or halves the rate until the best one has worse ones on both sides.
-fn tune(learning_rate: f32, run: impl Fn(f32) -> Curve + Sync) -> Tuned {
+pub fn tune(learning_rate: f32, run: impl Fn(f32) -> Curve + Sync) -> Tuned {
     let attempt = |octave: i32| {
         let rate = learning_rate * (octave as f32).exp2();
         let curve = run(rate);
@@ -100,7 +94,7 @@ fn schedule(step: usize, steps: usize) -> f32 {
 }
 
 /// The share of the run done after `step`, if the curve is due a point.
-fn curve_point(step: usize, steps: usize) -> Option<f32> {
+pub fn curve_point(step: usize, steps: usize) -> Option<f32> {
     let due = (step + 1) * CURVE_POINTS / steps > step * CURVE_POINTS / steps;
     due.then_some((step + 1) as f32 / steps as f32)
 }
@@ -142,6 +136,11 @@ impl Peer<'_> {
 }
 
 impl<'a> Setup<'a> {
+    /// The seed of a station's minibatches. The lab's stations start from the same one.
+    pub fn minibatch_seed(&self, station: usize) -> u64 {
+        self.seed.rotate_left(48) ^ station as u64
+    }
+
     fn trainers(&self) -> impl Iterator<Item = (Trainer, &'a Dataset)> {
         self.task.shards.iter().zip(0u64..).map(|(shard, station)| {
             (Trainer::new(self.mlp, self.batch, self.seed.rotate_left(32) ^ station), shard)

@@ -1,3 +1,5 @@
+use relaywood_optim::Rate;
+
 use super::*;
 use crate::{Chain, Genesis, PackedManifest, Round, Settings};
 
@@ -29,7 +31,7 @@ fn founded() -> Metadata {
 /// Runs of different names have the same stations, keys and operator.
 fn founded_as(name: &str) -> Metadata {
     let (roster, weights) = (Roster((0..4).map(station).collect()), [1.0; 8]);
-    let mut settings = Settings::new(&weights, &[[8, 1]], &roster, 0.1, 60.0);
+    let mut settings = Settings::new(&weights, &[[8, 1]], &roster, Rate::Sgd(0.1), 60.0);
     settings.operator = Some(PublicKey([OPERATOR.0; 32]));
     let genesis = Genesis::new(name.to_owned(), settings, roster, &weights, |id| id.0 < 3);
     Chain::found(&genesis).metadata().clone()

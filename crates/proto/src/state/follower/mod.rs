@@ -12,7 +12,6 @@ use relaywood_optim::Params;
 
 use crate::io::context::{Context, Place};
 use crate::state::flips::flipped_params;
-use crate::state::genesis::first_params;
 use crate::state::replay::{Failure, Proposal, Replay, Replayed, Route};
 use crate::state::replica::{Fragment, Replica, Sealed};
 use crate::state::storage::{Saved, Storage};
@@ -86,7 +85,7 @@ pub(crate) struct Follower {
 
 /// Starts the fragments that have no checkpoint from `weights`, where those are the run's first ones.
 fn fill_from_first_weights(fragments: &mut [Option<Fragment>], genesis: &Genesis, weights: &[f32]) {
-    let firsts = first_params(&genesis.settings.layout, weights).zip(&genesis.initial);
+    let firsts = genesis.settings.first_params(weights).zip(&genesis.initial);
     for (slot, (params, digest)) in fragments.iter_mut().zip(firsts) {
         if slot.is_none() {
             *slot = Some(Fragment::new(Round(0), params)).filter(|first| first.digest == *digest);

@@ -1,5 +1,7 @@
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
+use relaywood_optim::Rate;
+
 use super::*;
 use crate::{PublicKey, Station, Trust};
 
@@ -23,7 +25,7 @@ impl Cluster {
             trust: Trust::Full,
         };
         let roster = Roster((0..stations).map(station).collect());
-        let mut settings = Settings::new(&[1.0], &[[1, 1]], &roster, 0.1, 60.0);
+        let mut settings = Settings::new(&[1.0], &[[1, 1]], &roster, Rate::Sgd(0.1), 60.0);
         settings.layout = Layout::new(&[[200_000, 1]], 1);
         let council = (0..stations.min(3)).map(StationId).collect();
         Cluster { settings, roster, council, demoted: BTreeSet::new() }

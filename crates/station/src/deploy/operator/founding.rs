@@ -3,11 +3,12 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use relaywood_optim::Rate;
 use relaywood_proto::{Genesis, Roster, Settings, Station};
 
 use super::Operator;
+use crate::deploy::Architecture;
 use crate::deploy::invitation::{self, Invitation};
-use crate::deploy::{Architecture, Rate};
 use crate::disk::create_folder;
 use crate::{Error, Identity, Result};
 
@@ -20,7 +21,7 @@ pub struct Founding {
     /// A safetensors file of the model's first weights.
     pub weights: PathBuf,
     /// The rate that suits synchronous SGD with momentum 0.9, unless the file gives a rate.
-    pub sync_rate: Option<f32>,
+    pub sgd_rate: Option<f32>,
     /// How long training is meant to take.
     pub planned_s: f32,
 }
@@ -36,13 +37,16 @@ impl Operator {
         if Invitation::is_in(&folder) {
             return Err(Error::bad_file(path, "a run has been founded here: use another folder"));
         }
-        let Founding { name, stations, weights: start, sync_rate, planned_s } = founding;
+        let Founding { name, stations, weights: start, sgd_rate, planned_s } = founding;
         let (architecture, weights) = Architecture::load(&start)?;
         let no_rate = || Error::bad_file(&start, "it names no learning rate: give one");
-        let rate = sync_rate.map(Rate::Sgd).or(architecture.rate).ok_or_else(no_rate)?;
+        let rate = sgd_rate.map(Rate::Sgd).or(architecture.rate).ok_or_else(no_rate)?;
         let (Rate::Sgd(value) | Rate::Adam(value)) = rate;
         if ![value, planned_s].iter().all(|value| *value > 0.0 && value.is_finite()) {
             return Err(Error::Refused("the rate and the duration must be above zero".to_owned()));
+        }
+        if let Some(tensor) = architecture.tensors.iter().find(|tensor| !tensor.group.is_sane()) {
+            return Err(Error::bad_file(&start, format!("{} has {}", tensor.name, tensor.group)));
         }
         let mut roster = Roster::default();
         stations.into_iter().try_for_each(|station| roster.add(station))?;

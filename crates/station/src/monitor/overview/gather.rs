@@ -41,6 +41,7 @@ impl Sources {
             station: self.me,
             incarnation: self.incarnation.to_string(),
             ailment: self.ailment(),
+            diverging: status.diverging.map(|diverging| diverging.to_string()),
             complete,
             leader: status.rooted.then_some(head),
             round: status.round,

@@ -16,6 +16,8 @@ pub struct Overview {
     pub incarnation: String,
     /// What is wrong with that station, if anything is.
     pub ailment: Option<String>,
+    /// What is wrong with the run's loss, if it has exploded or is well above its start.
+    pub diverging: Option<String>,
     /// False for the first moments, until the other stations' notes have come.
     pub complete: bool,
     /// The leader, if the answering station has a path to one.

@@ -140,7 +140,8 @@ function show(overview) {
     leader === null ? "no leader in reach" : `led by station ${leader}`,
     `as seen from station ${station}`,
   ].join(" · ");
-  part("banner").textContent = ailment ? `Station ${station} is not well: ${ailment}.` : "";
+  const warning = overview.diverging ? `Warning: ${overview.diverging}.` : "";
+  part("banner").textContent = ailment ? `Station ${station} is not well: ${ailment}.` : warning;
   [showTiles, showTree, showCharts, showEvents, showStations].forEach((draw) => draw(overview));
 }
 

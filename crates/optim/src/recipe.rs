@@ -1,0 +1,151 @@
+//! What the user chooses, and what was fitted.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// The learning rate that suits synchronous training.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Rate {
+    /// For SGD with momentum 0.9.
+    Sgd(f32),
+    /// For Adam or AdamW.
+    Adam(f32),
+}
+
+/// One tensor's settings, as in a PyTorch parameter group.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Group {
+    /// Its learning rate, as a share of the run's.
+    pub rate_share: f32,
+    /// Its decoupled weight decay, as in AdamW.
+    pub weight_decay: f32,
+}
+
+impl Group {
+    /// Whether both numbers are finite, and neither is negative.
+    pub fn is_sane(&self) -> bool {
+        [self.rate_share, self.weight_decay].iter().all(|x| x.is_finite() && *x >= 0.0)
+    }
+}
+
+impl fmt::Display for Group {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{} times the rate and a weight decay of {}", self.rate_share, self.weight_decay)
+    }
+}
+
+impl Default for Group {
+    fn default() -> Self {
+        Self { rate_share: 1.0, weight_decay: 0.0 }
+    }
+}
+
+/// The optimiser that the user would have trained with alone.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Optimizer {
+    /// Its kind and its learning rate.
+    pub rate: Rate,
+    /// The settings of each tensor in turn. Those beyond the end have the default.
+    pub groups: Vec<Group>,
+}
+
+impl From<Rate> for Optimizer {
+    fn from(rate: Rate) -> Self {
+        Self { rate, groups: Vec::new() }
+    }
+}
+
+/// Every number in the optimiser that was fitted. `docs/learning.md` gives an ablation of each.
+///
+/// Time is counted in *delays*. A delay is the mean age of a gradient when it takes effect, and
+/// plays the part of one step in synchronous training.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Recipe {
+    /// The delays over which the rate rises at the start.
+    pub warm_up: f32,
+    /// The last share of the run, over which the rate falls linearly to zero.
+    pub cool_down: f32,
+    /// The delays that momentum and the preconditioner remember at first.
+    pub memory: f32,
+    /// The share of the run so far that they remember besides, and that the sealed weights average.
+    pub memory_growth: f32,
+    /// Added to the eigenvalues of a layer's input covariance, as a share of their mean.
+    pub input_damping: f32,
+    /// The same for its outputs.
+    pub output_damping: f32,
+    /// Added to the second moment of each row, as a share of their mean.
+    pub row_damping: f32,
+    /// The share of its own delay by which a station looks ahead.
+    pub look_ahead: f32,
+    /// How strongly a slow station's gradient is corrected for what happened during its step.
+    pub revision: f32,
+    /// For a user of Adam: how many of Adam's steps a delay stands for.
+    pub adam_steps: f32,
+    /// For a user of SGD: how many of its steps a delay stands for, in the flattest directions.
+    pub sgd_steps: f32,
+    /// For a user of SGD: those steps are divided by 1 + this × the share of the run that is done.
+    pub sgd_decay: f32,
+    /// For a user of SGD: the newest gradient is mixed into the momentum, as in Nesterov's method, with
+    /// the weight of this many delays' gradients.
+    pub sgd_nesterov: f32,
+    /// Beyond this many training examples for each √parameter, overfitting is less of a danger, and those steps multiply.
+    pub few_rows: f32,
+    /// For a user of SGD: the furthest that a tensor moves in a delay, against 1 / √inputs.
+    pub sgd_length: f32,
+    /// That length has halved after this many delays.
+    pub sgd_half_life: f32,
+    /// Under this share of the usual participation, the rate falls in step with it.
+    pub full_participation: f32,
+    /// The rounds that each fragment gets in a delay, if the links allow.
+    pub sweeps_per_delay: f32,
+    /// The longest update, against the upper quartile of the stations'.
+    pub clip: f32,
+    /// The finest quantisation step, against the root mean square of an update.
+    pub finest_quant_step: f32,
+}
+
+impl Recipe {
+    /// What Relaywood runs with.
+    pub const DEFAULT: Recipe = Recipe {
+        warm_up: 1.5,
+        cool_down: 0.8,
+        memory: 1.5,
+        memory_growth: 0.05,
+        input_damping: 0.03,
+        output_damping: 1.0,
+        row_damping: 0.01,
+        look_ahead: 0.8,
+        revision: 1.5,
+        adam_steps: 3.0,
+        sgd_steps: 2.5,
+        sgd_decay: 10.0,
+        sgd_nesterov: 0.75,
+        few_rows: 170.0,
+        sgd_length: 0.6,
+        sgd_half_life: 28.0,
+        full_participation: 0.85,
+        sweeps_per_delay: 8.0,
+        clip: 4.0,
+        finest_quant_step: 0.25,
+    };
+
+    /// The same optimiser, fitted afresh for synchronous training, which Relaywood is raced against.
+    /// `speed` multiplies its rate, and `memory` its momentum's.
+    pub fn synchronous(speed: f32, memory: f32) -> Recipe {
+        let ours = Recipe::DEFAULT;
+        Recipe {
+            warm_up: 2.0,
+            cool_down: 1.0,
+            memory: memory * 1.6,
+            memory_growth: 0.07,
+            adam_steps: speed * ours.adam_steps,
+            sgd_steps: speed * 6.7,
+            sgd_nesterov: 0.3,
+            sgd_length: speed * 0.77,
+            ..ours
+        }
+    }
+}

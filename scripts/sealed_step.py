@@ -1,0 +1,152 @@
+"""The sealed step in NumPy, bit for bit as every station takes it. docs/learning.md explains it.
+
+Everything is f32, except that means are added up in f64. Every sum runs from first to last, so
+nothing here may use `@` or `sum`, which choose their own order.
+"""
+
+import numpy as np
+
+f32 = np.float32
+FAINTEST_POWER, MOST_EXTRA_DAMPING, MOST_BOOST = f32(1e-16), f32(1e4), f32(1024)
+
+
+def mean(values):
+    """Along the last axis."""
+    return (np.cumsum(values, -1, np.float64)[..., -1] / values.shape[-1]).astype(f32)[()]
+
+
+def mean_square(values):
+    return mean(values.ravel() * values.ravel())
+
+
+def times(left, right):
+    product = np.zeros((len(left), right.shape[1]), f32)
+    for column, row in zip(left.T, right, strict=True):
+        product += column[:, None] * row
+    return product
+
+
+def inverse(matrix):
+    """By Gauss-Jordan elimination in place."""
+    for at in range(len(matrix)):
+        pivot, matrix[at, at] = matrix[at, at], 1
+        scaled, factors = matrix[at] / pivot, matrix[:, at].copy()
+        matrix[:, at] = 0
+        matrix -= factors[:, None] * scaled
+        matrix[at] = scaled
+    return matrix
+
+
+def blend(average, value, share):
+    blended = average + share * (value - average)
+    return np.where(abs(blended) < f32(1e-20), f32(0), blended)
+
+
+class Side:
+    """The covariance of a strip's rows or of its columns, in blocks, and their damped inverses."""
+
+    def __init__(self, length, other, fragment_length):
+        length = length if min(length, other) > 1 else 0
+        widest = other // 8 if fragment_length >= 900_000 else max(64, 4 * other)
+        widest = min(max(widest, 1), 256)
+        even = -(-length // max(-(-length // widest), 1))
+        width = min(max(-(-even // 16) * 16, 1), widest)
+        self.blocks = [slice(at, min(at + width, length)) for at in range(0, length, width)]
+        self.covariances = [np.zeros((b.stop - b.start,) * 2, f32) for b in self.blocks]
+        self.inverses = self.covariances
+
+    def observe(self, rows, share):
+        pairs = zip(self.covariances, self.blocks, strict=True)
+        self.covariances = [blend(old, times(rows[b], rows[b].T), share) for old, b in pairs]
+
+    def invert(self, gains, damping):
+        self.inverses = []
+        for covariance, block in zip(self.covariances, self.blocks, strict=True):
+            scaled = covariance * ((gains[block] / damping)[:, None] * gains[block])
+            self.inverses.append(inverse(scaled + np.eye(len(scaled), dtype=f32)))
+
+
+class Strip:
+    """Some whole rows of one tensor, with the optimiser's state for them."""
+
+    def __init__(self, weights, fragment_length):
+        rows, columns = weights.shape
+        self.iterate = self.weights = weights
+        self.momentum, self.moments = np.zeros_like(weights), np.zeros(rows, f32)
+        self.inputs = Side(columns, rows, fragment_length)
+        self.outputs = Side(rows, columns, fragment_length)
+        self.boost = f32(1)
+
+    def power(self):
+        return mean(self.moments) + FAINTEST_POWER
+
+    def precondition(self, momentum, gains):
+        """The direction of the step, and its root mean square."""
+        direction = momentum.copy()
+        for block, matrix in zip(self.inputs.blocks, self.inputs.inverses, strict=True):
+            direction[:, block] = times(momentum[:, block], matrix)
+        direction *= gains[:, None]
+        for block, matrix in zip(self.outputs.blocks, self.outputs.inverses, strict=True):
+            direction[block] = times(matrix, direction[block])
+        direction *= gains[:, None]
+        return direction, np.sqrt(max(mean_square(direction), np.finfo(f32).tiny))
+
+    def invert(self, gains, damping, more):
+        rows, columns = map(f32, self.iterate.shape)
+        ones = np.ones(self.iterate.shape[1], f32)
+        self.inputs.invert(ones, more * damping["inputs"] * self.power() * rows)
+        scaled_power = mean(self.moments * gains * gains) + FAINTEST_POWER
+        self.outputs.invert(gains, more * damping["outputs"] * scaled_power * columns)
+
+    def refresh(self, momentum, gains, step, length, most_gain):
+        if np.isinf(most_gain):
+            signal = mean_square(momentum) / (step["momentum_share"] / 2 * self.power())
+            self.invert(gains, step["damping"], 1 + min(signal * signal, MOST_EXTRA_DAMPING))
+            return
+        self.invert(gains, step["damping"], f32(1))
+        flattest = length / self.precondition(momentum, gains)[1]
+        if (excess := np.fmin(flattest / most_gain, MOST_EXTRA_DAMPING)) > f32(0.1):
+            self.invert(gains, step["damping"], 1 + excess)
+
+    def step(self, step, gradient, fragment_power):
+        length, most_gain = step["length"], f32(np.inf)
+        if step["most_gain"] is not None:
+            length /= np.sqrt(f32(max(gradient.shape[1], 32)))
+            most_gain = step["most_gain"] / self.boost
+
+        share, power = step["statistics_share"], self.power()
+        factor = 1 + share / 4 * (fragment_power - power) / (fragment_power + power)
+        self.boost = np.clip(self.boost * factor, 1 / MOST_BOOST, MOST_BOOST)
+        self.moments = blend(self.moments, mean(gradient * gradient), share)
+        self.inputs.observe(gradient.T, share)
+        self.outputs.observe(gradient, share)
+        self.momentum = blend(self.momentum, gradient, step["momentum_share"])
+        momentum = self.momentum + step["nesterov"] * (gradient - self.momentum)
+
+        gains = 1 / np.sqrt(np.sqrt(self.moments / self.power() + step["damping"]["rows"]))
+        if step["refresh"]:
+            self.refresh(momentum, gains, step, length, most_gain)
+        direction, size = self.precondition(momentum, gains)
+        faint = step["momentum_share"] * np.sqrt(self.power())
+        if (strength := np.sqrt(mean_square(momentum))) < faint:
+            length *= strength / faint
+        scales = np.minimum(length / size, most_gain / (gains * gains))
+        self.iterate = self.iterate - direction * scales[:, None]
+        averaged = self.weights + step["average_share"] * (self.iterate - self.weights)
+        self.weights = averaged if step["average_share"] < 1 else self.iterate
+
+
+def as_f32(value):
+    if isinstance(value, dict):
+        return {name: as_f32(inner) for name, inner in value.items()}
+    return f32(value) if isinstance(value, float) else value
+
+
+def take_step(strips, step, mean_update):
+    """Steps a fragment of the lab's MLP, whose tensors all have the run's rate and no weight decay."""
+    energy = sum(float(s.power() / (s.boost * s.boost)) * s.iterate.size for s in strips)
+    power, rest = f32(energy / len(mean_update)), np.clip(mean_update, -1e12, 1e12)
+    for strip in strips:
+        gradient, rest = np.split(rest, [strip.iterate.size])
+        with np.errstate(all="ignore"):
+            strip.step(as_f32(step), gradient.reshape(strip.iterate.shape), power)

@@ -133,6 +133,18 @@ def test_weight_decay_reaches_only_the_groups_that_ask_for_it(start, kind):
     assert decayed[1] < 0.99 and spared[1] == 1
 
 
+def test_each_group_moves_at_its_own_rate(start):
+    def build():
+        model = nn.ParameterList([torch.zeros(4), torch.zeros(4)])
+        groups = [{"params": [model[0]]}, {"params": [model[1]], "lr": 1e-3}]
+        return model, torch.optim.AdamW(groups, lr=1e-2, weight_decay=0.0)
+
+    stations = start(build, planned_s=3)
+    train_together(stations, lambda model, _: -sum(vector.sum() for vector in model))
+    quick, slow = stations[0][0]
+    assert (quick / slow).tolist() == pytest.approx([10] * 4, rel=0.01)
+
+
 def test_every_difference_from_the_run_is_named(tmp_path):
     [folder] = relaywood.found_locally(*speller(), tmp_path, stations=1, planned_s=600)
     model = Speller()

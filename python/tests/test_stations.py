@@ -2,11 +2,13 @@
 
 import json
 import random
+import re
 import signal
 import subprocess
 import sys
 import time
 import tomllib
+import urllib.request
 from collections import Counter
 from pathlib import Path
 
@@ -192,6 +194,32 @@ if __name__ == "__main__":
         for receipt in optimizer.receipts():
             print(json.dumps(vars(receipt)), flush=True)
     optimizer.finish()
+
+
+def test_a_loss_that_explodes_is_reported_and_slows_the_run(start, command, tmp_path, capfd):
+    [(model, optimizer)] = start(build)
+
+    def train_until(done, loss):
+        deadline_s = time.monotonic() + 60
+        while not done(optimizer.status()):
+            assert time.monotonic() < deadline_s
+            model(torch.randn(16, 4)).square().mean().backward()
+            optimizer.step(loss=loss)
+            time.sleep(0.005)
+
+    def metric(name):
+        with urllib.request.urlopen(f"{optimizer.status().page}/metrics") as answer:
+            return float(
+                re.search(rf"^relaywood_{name} (.*)", answer.read().decode(), re.MULTILINE)[1]
+            )
+
+    train_until(lambda status: status.round > 30, loss=1.0)
+    assert optimizer.status().trouble is None and metric("run_rate_share") == 1
+    train_until(lambda _: metric("run_rate_share") < 0.25, loss=10.0)
+    assert metric("run_diverging") == 1
+    shown = subprocess.check_output([command, "status", tmp_path / "station-0"], text=True)
+    for said in (optimizer.status().trouble, shown, capfd.readouterr().err):
+        assert "the loss has risen to" in said
 
 
 def test_a_station_that_has_halted_gives_the_trainer_the_remedy(start, tmp_path):

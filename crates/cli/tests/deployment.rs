@@ -288,7 +288,7 @@ fn a_run_closes_by_itself_and_says_what_is_wrong_on_the_way() {
     let difference = "layers.0.weight is [16, 4] in the run, but [16, 5] here";
     site.fails("run nat --invitation op/invitation --data wide", difference);
     site.ok("found other ash/card.toml nat/card.toml --mlp 4,16,4 --duration 5s --rate 0.5");
-    site.fails("run nat --invitation other/invitation", "sgd is 0.5 in the run");
+    site.fails("run nat --invitation other/invitation", "the rate is SGD's 0.5 in the run");
 
     site.start("nat");
     site.wait_for("a reason", || site.log("nat").contains("cannot reach ash"));

@@ -29,7 +29,7 @@ fn main() {
             (0..len + rounds).map(|at| (at * at % 1009 % 31) as i32 - 15).collect();
         let start = Instant::now();
         for sum in noise.windows(len).take(rounds) {
-            step = tune::step(&now, &step, 1);
+            step = tune::step(&now, step.progress, 1);
             params = params.stepped(&step, sum, 0.01);
         }
         println!("{len} parameters: {:.2?}", start.elapsed() / rounds as u32);

@@ -28,5 +28,5 @@ pub use params::{Damping, Params, Step};
 pub use recipe::{Group, Optimizer, Rate, Recipe};
 pub use strips::{Strip, deal};
 pub use survey::{Sample, Survey};
-pub use tune::Conditions;
+pub use tune::{Conditions, Progress};
 pub use vector::distance;

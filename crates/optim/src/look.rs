@@ -4,7 +4,7 @@
 //! forecasts over its own delay, so a slow or distant one looks further ahead.
 
 use crate::vector::{norm, widen};
-use crate::{Params, Recipe, Step, spread};
+use crate::{Params, Recipe, spread};
 
 /// The unsealed sum heard so far for one open round.
 #[derive(Clone, Copy, Debug)]
@@ -20,8 +20,6 @@ pub struct Heard<'a> {
 pub struct Outlook<'a> {
     /// The sealed state.
     pub params: &'a Params,
-    /// The step of the fragment's newest seal.
-    pub step: Step,
     /// The unsealed sums.
     pub heard: &'a [Heard<'a>],
     /// From the sealed state to the round that an update cut now would land in.
@@ -56,7 +54,7 @@ impl Outlook<'_> {
         if self.heard.is_empty() {
             return;
         }
-        let (params, step) = (self.params, &self.step);
+        let (params, step) = (self.params, self.params.last_step());
         let share = step.momentum_share + step.nesterov * (1.0 - step.momentum_share);
         for (part, scale) in params.parts.iter().zip(&params.last.scales) {
             let mut mixed = vec![0.0; part.values.len()];

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::preconditioner::{Aim, Preconditioner, blend};
 use crate::tune::Progress;
 use crate::vector::{distance, narrow, norm};
-use crate::{Diverging, Group, Optimizer, Strip, spread};
+use crate::{Group, Optimizer, Strip, spread};
 
 /// A tensor with fewer inputs than this, such as a bias, moves as if it had this many.
 const FEWEST_INPUTS: usize = 32;
@@ -58,7 +58,7 @@ pub struct Step {
     /// The preconditioner's damping.
     pub damping: Damping,
     /// The schedule's memory. It rides in the seal so that it survives a change of leader.
-    pub(crate) progress: Progress,
+    pub progress: Progress,
 }
 
 impl Step {
@@ -72,16 +72,6 @@ impl Step {
             && shares.iter().all(|share| (0.0..=1.0).contains(share))
             && [inputs, outputs, rows].iter().all(|damping| (1e-6..=1e6).contains(damping))
             && self.progress.is_sane()
-    }
-
-    /// The share of its rate that the run is keeping to, because its loss has risen. Normally 1.
-    pub fn rate_share(&self) -> f32 {
-        self.progress.divergence.rate_share()
-    }
-
-    /// How high the loss is, if it has exploded or is well above its start.
-    pub fn diverging(&self) -> Option<Diverging> {
-        self.progress.divergence.diverging()
     }
 }
 
@@ -135,6 +125,7 @@ impl Part {
 /// What the last step did. It only guides the look-ahead, so it is neither sealed nor saved.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct LastStep {
+    pub step: Step,
     /// What it took off the iterate, in bf16.
     pub moves: Vec<u16>,
     /// What it multiplied each strip's direction by.
@@ -196,6 +187,11 @@ impl Params {
     /// The model's weights.
     pub fn weights(&self) -> &[f32] {
         if self.average.is_empty() { &self.iterate } else { &self.average }
+    }
+
+    /// The step that led here, unless this state was restored since.
+    pub fn last_step(&self) -> &Step {
+        &self.last.step
     }
 
     /// All of the state, for hashing and storage: the iterate, the momentum, the iterate's average,
@@ -278,7 +274,7 @@ impl Params {
             average.extend(pairs.map(|(old, new)| old + step.average_share * (new - old)));
         }
         let (description, parts) = (self.description.clone(), self.parts.clone());
-        let last = LastStep { moves, scales };
+        let last = LastStep { step: *step, moves, scales };
         Self { iterate, average, momentum, statistics, description, parts, last }
     }
 

@@ -14,6 +14,15 @@ pub enum Rate {
     Adam(f32),
 }
 
+impl fmt::Display for Rate {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Rate::Sgd(rate) => write!(f, "SGD's {rate}"),
+            Rate::Adam(rate) => write!(f, "Adam's {rate}"),
+        }
+    }
+}
+
 /// One tensor's settings, as in a PyTorch parameter group.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Group {

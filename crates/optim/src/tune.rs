@@ -5,7 +5,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::divergence::Divergence;
-use crate::{Damping, Rate, Recipe, Scale, Step, Survey};
+use crate::{Damping, Diverging, Rate, Recipe, Scale, Step, Survey};
 
 const SHORTEST_SWEEP_S: f32 = 0.1;
 /// The root mean square of Adam's step, against its rate. Muon's authors scale by the same number.
@@ -93,7 +93,7 @@ impl Conditions<'_> {
 
 /// What the schedule carries from one round of a fragment to the next.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Progress {
+pub struct Progress {
     /// The delays trained so far, counted more slowly while stations are missing.
     age: f64,
     /// The rounds that the statistics have seen, up to as many as they remember.
@@ -104,10 +104,20 @@ pub(crate) struct Progress {
     participation: f32,
     /// The participation that the run has grown used to.
     usual_participation: f32,
-    pub divergence: Divergence,
+    divergence: Divergence,
 }
 
 impl Progress {
+    /// How high the loss is, if it has exploded or is well above its start.
+    pub fn diverging(&self) -> Option<Diverging> {
+        self.divergence.diverging()
+    }
+
+    /// The share of its rate that the run is keeping to, because its loss has risen. Normally 1.
+    pub fn rate_share(&self) -> f32 {
+        self.divergence.rate_share()
+    }
+
     /// Notes a round's participation, and returns the share of the usual pace that is wise.
     ///
     /// The stations that are left when others fall silent pull towards their own data, so the
@@ -126,7 +136,7 @@ impl Progress {
         (self.participation / full).clamp(SLOWEST_PACE, 1.0)
     }
 
-    pub fn is_sane(&self) -> bool {
+    pub(crate) fn is_sane(&self) -> bool {
         let Progress { age, rounds, unrefreshed, participation, usual_participation, .. } = *self;
         let amounts = [age as f32, rounds, unrefreshed, participation, usual_participation];
         amounts.iter().all(|x| x.is_finite() && *x >= 0.0) && self.divergence.is_sane()
@@ -134,9 +144,9 @@ impl Progress {
 }
 
 /// The step for a round that holds this many `updates` at full weight, given the fragment's
-/// `previous` step.
-pub fn step(now: &Conditions, previous: &Step, updates: u32) -> Step {
-    let (recipe, delay, mut progress) = (now.recipe, now.delay_sweeps(), previous.progress);
+/// `progress` so far.
+pub fn step(now: &Conditions, mut progress: Progress, updates: u32) -> Step {
+    let (recipe, delay) = (now.recipe, now.delay_sweeps());
     let pace = progress.take_pace(now, updates);
     progress.age += f64::from(pace / delay);
     let (age, done) = (progress.age as f32, now.done.clamp(0.0, 1.0));

@@ -121,10 +121,8 @@ fn start(
 
 /// Each fragment's momentum and last step. A vector's fragments follow each other in it.
 fn state(node: &Node) -> Vec<(Vec<f32>, Step)> {
-    let marks = node.chain().layout().fragment_ids().zip(&node.chain().metadata().marks);
-    marks
-        .filter_map(|(id, mark)| Some((node.params(id)?.tensors()[1].to_vec(), mark.step)))
-        .collect()
+    let fragments = node.all_params().unwrap_or_default();
+    fragments.iter().map(|params| (params.tensors()[1].to_vec(), *params.last_step())).collect()
 }
 
 /// Solves `new momentum = old + share × (mean − old)`.

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use relaywood_optim::{Conditions, Params, Scale, Step, Strip, Survey, deal, tune};
+use relaywood_optim::{Conditions, Params, Scale, Strip, Survey, deal, tune};
 
 use crate::Trial;
 
@@ -15,7 +15,6 @@ pub struct Closed {
     pub sweeps: u64,
     pub sum: Vec<i32>,
     pub unit: f32,
-    pub step: Step,
     pub params: Params,
 }
 
@@ -68,8 +67,8 @@ impl<'a> Leader<'a> {
     pub fn new(trial: &'a Trial) -> Self {
         let Trial { setup, profile, optimizer, .. } = trial;
         let fragment = |strips: Vec<Strip>| {
-            let (params, step) = (Params::new(setup.weights, &strips, optimizer), Step::default());
-            let first = Closed { at_s: 0.0, sweeps: 0, sum: vec![], unit: 0.0, step, params };
+            let params = Params::new(setup.weights, &strips, optimizer);
+            let first = Closed { at_s: 0.0, sweeps: 0, sum: vec![], unit: 0.0, params };
             Fragment { strips, rounds: [first].into() }
         };
         let first_norm = setup.weights.iter().map(|w| w * w).sum::<f32>().sqrt();
@@ -130,7 +129,7 @@ impl<'a> Leader<'a> {
         let (profile, conditions) = (&self.trial.profile, self.conditions(now_s));
         let (last, unit) =
             (self.fragments[fragment].newest(), quant_step / conditions.stations as f32);
-        let step = tune::step(&conditions, &last.step, updates);
+        let step = tune::step(&conditions, last.params.last_step().progress, updates);
         let step = last.params.limited(step, self.norm_bound / 2.0);
         let (sweeps, params) = (last.sweeps + 1, last.params.stepped(&step, &sum, unit));
         if profile.bits_per_s.is_some() && updates > 0 {
@@ -139,7 +138,7 @@ impl<'a> Leader<'a> {
         let forgotten_s = now_s - 2.0 * (profile.delay_s[1] + profile.commit_s);
         let fragment = &mut self.fragments[fragment];
         fragment.rounds.drain(..fragment.newest_by(forgotten_s));
-        fragment.rounds.push_back(Closed { at_s: now_s, sweeps, sum, unit, step, params });
+        fragment.rounds.push_back(Closed { at_s: now_s, sweeps, sum, unit, params });
     }
 
     /// The model as a typical station has it.

@@ -110,7 +110,6 @@ impl<'a> Station<'a> {
             |time_s| if profile.synchronous { 0.0 } else { (time_s / leader.sweep_s) as f32 };
         let outlook = Outlook {
             params: &sealed.params,
-            step: sealed.step,
             heard: &heard,
             lead_sweeps: sweeps(self.due_s + self.delay_s - sealed.at_s).ceil(),
             step_sweeps: sweeps(self.known_step_s()),

@@ -215,10 +215,10 @@ impl Sealer {
             || seal.round_params.is_some()
                 && self.is_coasting(now, desk.settings, conditions.survey)
         {
-            let previous = self.tip.metadata().marks[id.index()].step;
+            let progress = self.tip.metadata().marks[id.index()].progress;
             let expected = conditions.survey.updates_per_sweep(conditions.sweep_s);
             let updates = self.participation.count(&manifest, self.tip.roster(), expected);
-            let step = tune::step(&conditions, &previous, updates);
+            let step = tune::step(&conditions, progress, updates);
             seal.step = Some(bounded(step, &before.params, desk.settings.norm_bound));
         }
 

@@ -163,7 +163,6 @@ impl Origin {
         Some(View {
             base: chain.round(),
             params: fragment.params.clone(),
-            step: chain.metadata().marks[id.index()].step,
             heard: heard.collect(),
             lead_sweeps: (layout.age(next, landing) + 1) as f32,
             sweep_s: seconds(place.period()) * layout.fragments as f32,

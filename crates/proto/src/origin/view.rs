@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use relaywood_optim::{Heard, Learner, Outlook, Params, Step};
+use relaywood_optim::{Heard, Learner, Outlook, Params};
 
 use crate::{Round, Vector};
 
@@ -12,7 +12,6 @@ pub struct View {
     /// The newest sealed round.
     pub base: Round,
     pub(crate) params: Arc<Params>,
-    pub(crate) step: Step,
     /// For each open round: its sum so far, and what a step of that is worth.
     pub(crate) heard: Vec<(Arc<Vector>, f32)>,
     pub(crate) lead_sweeps: f32,
@@ -44,7 +43,6 @@ impl View {
             (self.heard.iter()).map(|(sum, unit)| Heard { sum: &sum.0, unit: *unit }).collect();
         let outlook = Outlook {
             params: &self.params,
-            step: self.step,
             heard: &heard,
             lead_sweeps: self.lead_sweeps,
             step_sweeps: step_s / self.sweep_s,

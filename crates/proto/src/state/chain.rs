@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use relaywood_optim::Step;
+use relaywood_optim::Progress;
 use serde::{Deserialize, Serialize};
 
 use crate::config::{LEAF_SPANS, MS_PER_LEAF_SPAN};
@@ -20,8 +20,8 @@ pub struct Mark {
     pub round: Round,
     /// The digest of its state after that round.
     pub state: Digest,
-    /// The last step that it took.
-    pub step: Step,
+    /// How far the optimiser's schedule had come at its last step.
+    pub progress: Progress,
     /// Whether its last round left it as it was.
     pub at_rest: bool,
 }
@@ -66,7 +66,7 @@ impl Chain {
         let mark = |state: &Digest| Mark {
             round: Round(0),
             state: *state,
-            step: Step::default(),
+            progress: Progress::default(),
             at_rest: true,
         };
         let metadata = Metadata {
@@ -196,9 +196,9 @@ impl Chain {
         covering.filter(|_| open).map(|(_, round_params)| *round_params)
     }
 
-    /// The optimiser's step in the fragment that was sealed last.
-    pub fn latest_step(&self) -> Step {
-        self.metadata.marks[self.layout.fragment_of(self.round()).index()].step
+    /// The optimiser's progress in the fragment that was sealed last.
+    pub fn progress(&self) -> Progress {
+        self.metadata.marks[self.layout.fragment_of(self.round()).index()].progress
     }
 
     /// The round parameters that were announced last.
@@ -304,8 +304,9 @@ impl Chain {
         let metadata = &mut self.metadata;
         manifest.iter().for_each(|entry| metadata.ledger.record(seal.round, *entry));
         let mark = &mut metadata.marks[self.layout.fragment_of(seal.round).index()];
-        let step = seal.step.unwrap_or(mark.step);
-        *mark = Mark { round: seal.round, state: seal.state, step, at_rest: seal.step.is_none() };
+        let progress = seal.step.map_or(mark.progress, |step| step.progress);
+        *mark =
+            Mark { round: seal.round, state: seal.state, progress, at_rest: seal.step.is_none() };
         for amendment in &seal.amendments {
             match amendment {
                 Amendment::RoundParams(round_params) => {

@@ -252,8 +252,15 @@ fn check_same_run(joined: &Genesis, invited: &Genesis) -> Result<()> {
         invited.name,
         invited.digest(),
     )];
+    let rates = [invited, joined].map(|run| run.settings.optimizer.rate);
+    if let [run, here] = rates
+        && run != here
+    {
+        differences.push(format!("the rate is {run} in the run, but {here} here"));
+    }
+    let told_apart = ["model", "layout", "operator", "optimizer"];
     for (key, here) in ours.as_object().into_iter().flatten() {
-        if *here != theirs[key] && !["model", "layout", "operator"].contains(&key.as_str()) {
+        if *here != theirs[key] && !told_apart.contains(&key.as_str()) {
             differences.push(format!("{key} is {} in the run, but {here} here", theirs[key]));
         }
     }

@@ -65,7 +65,7 @@ impl Logger {
             }
             Event::Applied { seal, manifest, .. } => {
                 debug!(round = seal.round.0, updates = manifest.len(), "applied a seal");
-                let diverging = seal.step.and_then(|step| step.diverging());
+                let diverging = seal.step.and_then(|step| step.progress.diverging());
                 if let Some(diverging) = diverging.filter(|_| shared.now() >= self.divergence_at) {
                     self.divergence_at = shared.now() + 60 * SECOND;
                     warn!(round = seal.round.0, "{diverging}");

@@ -109,10 +109,11 @@ class Strip:
             self.invert(gains, step["damping"], 1 + excess)
 
     def step(self, step, gradient, fragment_power):
-        length, most_gain = step["length"], f32(np.inf)
-        if step["most_gain"] is not None:
-            length /= np.sqrt(f32(max(gradient.shape[1], 32)))
-            most_gain = step["most_gain"] / self.boost
+        length = step["length"] / np.sqrt(f32(max(gradient.shape[1], 32)))
+        if "sgd" in step["rate"]:
+            most_gain = 10 * step["rate"]["sgd"] / self.boost
+        else:
+            length, most_gain = min(length, f32(0.2) * step["rate"]["adam"]), f32(np.inf)
 
         share, power = step["statistics_share"], self.power()
         factor = 1 + share / 4 * (fragment_power - power) / (fragment_power + power)

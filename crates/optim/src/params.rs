@@ -8,8 +8,12 @@ use serde::{Deserialize, Serialize};
 use crate::preconditioner::{Aim, Preconditioner, blend};
 use crate::tune::Progress;
 use crate::vector::{distance, narrow, norm};
-use crate::{Group, Optimizer, Strip, spread};
+use crate::{Group, Optimizer, Rate, Strip, spread};
 
+/// The root mean square of Adam's step, against its rate. Muon's authors scale by the same number.
+const ADAM_LENGTH: f32 = 0.2;
+/// With a momentum of 0.9, a gradient moves the weights by this many times SGD's rate in the end.
+const SGD_REACH: f32 = 10.0;
 /// A tensor with fewer inputs than this, such as a bias, moves as if it had this many.
 const FEWEST_INPUTS: usize = 32;
 
@@ -38,13 +42,10 @@ impl Default for Damping {
 /// Each `share` is the weight that a running average gives to this round.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Step {
-    /// The root mean square of a tensor's move, before the tensor's own share of the rate.
+    /// The most that a tensor moves, as a root mean square in units of 1 / √inputs.
     pub length: f32,
-    /// For a user of SGD: no direction moves by more than this many times its gradient. The length
-    /// is then only a limit, and is in units of 1 / √inputs.
-    pub most_gain: Option<f32>,
-    /// The share of itself that a tensor with a weight decay of 1 loses.
-    pub decay: f32,
+    /// The user's learning rate, times the steps of their optimiser that this round stands for.
+    pub rate: Rate,
     /// For the momentum.
     pub momentum_share: f32,
     /// The share of the mean update that is then mixed into the momentum, for this step alone.
@@ -64,7 +65,7 @@ pub struct Step {
 impl Step {
     /// Whether the step is safe to apply.
     pub fn is_sane(&self) -> bool {
-        let amounts = [self.length, self.most_gain.unwrap_or(0.0), self.decay];
+        let amounts = [self.length, self.rate.value()];
         let shares =
             [self.momentum_share, self.nesterov, self.statistics_share, self.average_share];
         let Damping { inputs, outputs, rows } = self.damping;
@@ -106,19 +107,19 @@ impl Part {
     }
 
     pub fn aim(&self, step: &Step, statistics: &[f32]) -> Aim {
-        let share = self.group.rate_share;
-        match step.most_gain {
-            None => Aim { length: share * step.length, most_gain: f32::INFINITY },
-            Some(gain) => Aim {
-                length: step.length
-                    / (self.preconditioner.columns.max(FEWEST_INPUTS) as f32).sqrt(),
-                most_gain: share * gain / Preconditioner::boost(statistics),
-            },
+        let longest = step.length / (self.preconditioner.columns.max(FEWEST_INPUTS) as f32).sqrt();
+        let rate = self.group.rate_share * step.rate.value();
+        match step.rate {
+            Rate::Adam(_) => {
+                let length = longest.min(ADAM_LENGTH * rate);
+                let decay = (length / ADAM_LENGTH * self.group.weight_decay).min(1.0);
+                Aim { length, most_gain: f32::INFINITY, decay }
+            }
+            Rate::Sgd(_) => {
+                let most_gain = SGD_REACH * rate / Preconditioner::boost(statistics);
+                Aim { length: longest, most_gain, decay: 0.0 }
+            }
         }
-    }
-
-    fn decay(&self, step: &Step) -> f32 {
-        (step.decay * self.group.rate_share * self.group.weight_decay).min(1.0)
     }
 }
 
@@ -227,18 +228,15 @@ impl Params {
     /// Slows `step` until no sum could make it move this state further than `limit`.
     pub fn limited(&self, mut step: Step, limit: f32) -> Step {
         let squares = self.parts.iter().map(|part| {
-            let length = part.aim(&step, &self.statistics[part.statistics.clone()]).length;
-            let pushed = f64::from(length) * (part.values.len() as f64).sqrt();
-            let decayed = match part.decay(&step) {
-                0.0 => 0.0,
-                decay => f64::from(decay) * norm(&self.iterate[part.values.clone()]),
-            };
-            (pushed + decayed).powi(2)
+            let aim = part.aim(&step, &self.statistics[part.statistics.clone()]);
+            let pushed = f64::from(aim.length) * (part.values.len() as f64).sqrt();
+            let size = if aim.decay > 0.0 { norm(&self.iterate[part.values.clone()]) } else { 0.0 };
+            (pushed + f64::from(aim.decay) * size).powi(2)
         });
         let most = squares.sum::<f64>().sqrt() as f32;
         if most > limit {
             let share = limit / most;
-            (step.length, step.decay) = (share * step.length, share * step.decay);
+            (step.length, step.rate) = (share * step.length, step.rate.times(share));
         }
         let behind = distance(&self.iterate, self.weights()) + most.min(limit);
         step.average_share = step.average_share.min(limit / behind);
@@ -328,10 +326,10 @@ impl StripState<'_> {
         }
         let direction = preconditioner.precondition(statistics, &nesterov, step);
         let length = aim.length * preconditioner.liveliness(statistics, &nesterov, step);
-        let (scale, decay) = (length / direction.length, part.decay(step));
+        let scale = length / direction.length;
         let pushes = direction.scaled(scale, aim.most_gain);
         for ((weight, moved), push) in iterate.iter_mut().zip(moves).zip(pushes) {
-            let change = push + decay * *weight;
+            let change = push + aim.decay * *weight;
             (*weight, *moved) = (*weight - change, narrow(change));
         }
         scale

@@ -111,6 +111,8 @@ pub(crate) struct Aim {
     pub length: f32,
     /// No direction moves by more than this many times its gradient.
     pub most_gain: f32,
+    /// The share of itself that it loses to weight decay.
+    pub decay: f32,
 }
 
 /// The mean of `term` over the values, added up from first to last.

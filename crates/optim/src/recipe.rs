@@ -14,6 +14,27 @@ pub enum Rate {
     Adam(f32),
 }
 
+impl Rate {
+    /// The number, whichever optimiser it is for.
+    pub fn value(self) -> f32 {
+        let (Rate::Sgd(value) | Rate::Adam(value)) = self;
+        value
+    }
+
+    pub(crate) fn times(self, factor: f32) -> Rate {
+        match self {
+            Rate::Sgd(value) => Rate::Sgd(factor * value),
+            Rate::Adam(value) => Rate::Adam(factor * value),
+        }
+    }
+}
+
+impl Default for Rate {
+    fn default() -> Self {
+        Rate::Adam(0.0)
+    }
+}
+
 impl fmt::Display for Rate {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         match self {
@@ -28,7 +49,7 @@ impl fmt::Display for Rate {
 pub struct Group {
     /// Its learning rate, as a share of the run's.
     pub rate_share: f32,
-    /// Its decoupled weight decay, as in AdamW.
+    /// Its decoupled weight decay, as in AdamW. SGD's is part of the gradient instead.
     pub weight_decay: f32,
 }
 
@@ -93,6 +114,8 @@ pub struct Recipe {
     pub revision: f32,
     /// For a user of Adam: how many of Adam's steps a delay stands for.
     pub adam_steps: f32,
+    /// For a user of Adam: the furthest that a tensor moves in a delay, against 1 / √inputs.
+    pub adam_length: f32,
     /// For a user of SGD: how many of its steps a delay stands for, in the flattest directions.
     pub sgd_steps: f32,
     /// For a user of SGD: those steps are divided by 1 + this × the share of the run that is done.
@@ -129,6 +152,7 @@ impl Recipe {
         look_ahead: 0.8,
         revision: 1.5,
         adam_steps: 3.0,
+        adam_length: 0.2,
         sgd_steps: 2.5,
         sgd_decay: 10.0,
         sgd_nesterov: 0.75,
@@ -151,6 +175,7 @@ impl Recipe {
             memory: memory * 1.6,
             memory_growth: 0.07,
             adam_steps: speed * ours.adam_steps,
+            adam_length: speed * ours.adam_length,
             sgd_steps: speed * 6.7,
             sgd_nesterov: 0.3,
             sgd_length: speed * 0.77,

@@ -8,10 +8,6 @@ use crate::divergence::Divergence;
 use crate::{Damping, Diverging, Rate, Recipe, Scale, Step, Survey};
 
 const SHORTEST_SWEEP_S: f32 = 0.1;
-/// The root mean square of Adam's step, against its rate. Muon's authors scale by the same number.
-const ADAM_LENGTH: f32 = 0.2;
-/// With a momentum of 0.9, a gradient moves the weights by this many times SGD's rate in the end.
-const SGD_REACH: f32 = 10.0;
 /// The rate with which SGD usually trains from scratch.
 const USUAL_SGD_RATE: f32 = 0.1;
 /// The most delays by which a running average's memory grows.
@@ -156,18 +152,13 @@ pub fn step(now: &Conditions, mut progress: Progress, updates: u32) -> Step {
     let memory = (delay * (recipe.memory + grown)).max(1.0);
     let schedule = (age / recipe.warm_up).min(1.0) * ((1.0 - done) / recipe.cool_down).min(1.0);
     let share = schedule * pace * progress.divergence.rate_share() / delay;
-    let (length, most_gain, decay, nesterov) = match now.rate {
-        Rate::Adam(rate) => {
-            let rate = recipe.adam_steps * rate * share;
-            (ADAM_LENGTH * rate, None, rate, 1.0 / memory)
-        }
-        Rate::Sgd(rate) => {
-            let length =
-                recipe.sgd_length * share / (1.0 + 3.0 * age / recipe.sgd_half_life).sqrt();
-            let steps = recipe.sgd_steps * now.sgd_licence(rate) / (1.0 + recipe.sgd_decay * done);
-            let nesterov = (recipe.sgd_nesterov * delay / memory).min(1.0);
-            (length, Some(steps * SGD_REACH * rate * share), 0.0, nesterov)
-        }
+    let (length, steps, nesterov) = match now.rate {
+        Rate::Adam(_) => (recipe.adam_length, recipe.adam_steps, 1.0 / memory),
+        Rate::Sgd(rate) => (
+            recipe.sgd_length / (1.0 + 3.0 * age / recipe.sgd_half_life).sqrt(),
+            recipe.sgd_steps * now.sgd_licence(rate) / (1.0 + recipe.sgd_decay * done),
+            (recipe.sgd_nesterov * delay / memory).min(1.0),
+        ),
     };
 
     progress.rounds = (progress.rounds + 1.0).min(memory);
@@ -179,9 +170,8 @@ pub fn step(now: &Conditions, mut progress: Progress, updates: u32) -> Step {
     // A large model has no memory to spare for a second copy of its weights.
     let averaged = if now.fragments > MANY_FRAGMENTS { 0.0 } else { grown };
     Step {
-        length,
-        most_gain,
-        decay,
+        length: length * share,
+        rate: now.rate.times(steps * share),
         momentum_share: memory.recip(),
         nesterov,
         statistics_share: progress.rounds.recip(),

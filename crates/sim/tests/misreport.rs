@@ -38,7 +38,7 @@ fn settings(scenario: Scenario) -> [f64; 3] {
         (logs.iter().map(|log| f64::from(*log)).sum::<f64>() / logs.len() as f64).exp()
     };
     [
-        mean(|seal| Some(seal.step?.length).filter(|length| *length > 0.0)),
+        mean(|seal| Some(seal.step?.rate.value()).filter(|rate| *rate > 0.0)),
         mean(|seal| Some(seal.round_params?.scale.quant_step)),
         mean(|seal| Some(seal.period_us as f32)),
     ]

@@ -41,8 +41,7 @@ impl Operator {
         let (architecture, weights) = Architecture::load(&start)?;
         let no_rate = || Error::bad_file(&start, "it names no learning rate: give one");
         let rate = sgd_rate.map(Rate::Sgd).or(architecture.rate).ok_or_else(no_rate)?;
-        let (Rate::Sgd(value) | Rate::Adam(value)) = rate;
-        if ![value, planned_s].iter().all(|value| *value > 0.0 && value.is_finite()) {
+        if ![rate.value(), planned_s].iter().all(|value| *value > 0.0 && value.is_finite()) {
             return Err(Error::Refused("the rate and the duration must be above zero".to_owned()));
         }
         if let Some(tensor) = architecture.tensors.iter().find(|tensor| !tensor.group.is_sane()) {

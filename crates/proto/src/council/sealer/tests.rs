@@ -2,7 +2,6 @@ use super::*;
 use crate::Ledger;
 use crate::relay::sums::{Source, Sums};
 use crate::state::fixtures::{PlainKeys, entry, genesis, open_chain};
-use crate::state::genesis::first_params;
 
 struct Leader {
     sealer: Sealer,
@@ -15,8 +14,8 @@ impl Leader {
     /// It takes over at round 10, with the first weights.
     fn new() -> Leader {
         let (chain, settings) = (open_chain(), genesis().settings);
-        let first = first_params(&settings.layout, &[0.0])
-            .map(|params| Some(Fragment::new(Round(10), params)));
+        let first =
+            settings.first_params(&[0.0]).map(|params| Some(Fragment::new(Round(10), params)));
         let replica = Replica::new(settings.layout.clone(), settings.norm_bound, first.collect());
         Leader { sealer: Sealer::new(0, &chain, 0, None), replica, settings, stable: Round(0) }
     }

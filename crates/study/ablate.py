@@ -15,7 +15,6 @@ CASES = {
     "Adam": "brief --stations 32 --adam-rate 0.01",
     "Adam, high rate": "brief --stations 32 --adam-rate 0.05",
     "Adam, very high rate": "brief --stations 32 --adam-rate 0.25",
-    "Adam, 8 stations": "brief --stations 8 --adam-rate 0.01",
     "stall": "stall --stations 32 --sgd-rate 0.1",
     "wrong labels": f"brief {TASKS}/noisy --stations 32",
 }
@@ -39,8 +38,7 @@ ABLATIONS = [
     ("sgd_half_life", 1e6, "race"),
     ("full_participation", 0.01, "stall"),
     ("sweeps_per_delay", 1, "race"),
-    ("clip", 0.5, "race"),
-    ("finest_quant_step", 1, "Adam, 8 stations"),
+    ("clip", 0.2, "race"),
 ]
 
 

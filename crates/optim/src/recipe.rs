@@ -135,8 +135,6 @@ pub struct Recipe {
     pub sweeps_per_delay: f32,
     /// The longest update, against the upper quartile of the stations'.
     pub clip: f32,
-    /// The finest quantisation step, against the root mean square of an update.
-    pub finest_quant_step: f32,
 }
 
 impl Recipe {
@@ -162,7 +160,6 @@ impl Recipe {
         full_participation: 0.85,
         sweeps_per_delay: 8.0,
         clip: 4.0,
-        finest_quant_step: 0.25,
     };
 
     /// The same optimiser, fitted afresh for synchronous training, which Relaywood is raced against.

@@ -59,6 +59,13 @@ impl Conditions<'_> {
         if self.synchronous { 1.0 } else { delay.clamp(1.0, 1e4) }
     }
 
+    /// The steps that synchronous training would take in a delay, on a free network.
+    fn steps_per_delay(&self) -> f32 {
+        let slowest_s = self.survey.step_s(0.9);
+        let is_known = slowest_s > 0.0 && !self.synchronous;
+        if is_known { (self.delay_sweeps() * self.sweep_s / slowest_s).min(1e4) } else { 1.0 }
+    }
+
     /// A round's updates, as a share of those that the whole roster would send.
     fn participation(&self, updates: u32) -> f32 {
         let expected = self.stations as f32 * self.survey.updates_per_sweep(self.sweep_s);
@@ -72,7 +79,7 @@ impl Conditions<'_> {
         let each = SUM_VARIANCE / self.stations as f32;
         let steps = if each > 1.0 / 3.0 { (each - 1.0 / 6.0).sqrt() } else { each / 0.8 };
         let coarsest = if self.fragments > MANY_FRAGMENTS { COARSEST_QUANT_STEP } else { 1.0 };
-        self.quant_step.unwrap_or(steps.recip().clamp(self.recipe.finest_quant_step, coarsest))
+        self.quant_step.unwrap_or(steps.recip().min(coarsest))
     }
 
     /// How many times faster than the user's SGD the flattest directions may move.
@@ -152,11 +159,16 @@ pub fn step(now: &Conditions, mut progress: Progress, updates: u32) -> Step {
     let memory = (delay * (recipe.memory + grown)).max(1.0);
     let schedule = (age / recipe.warm_up).min(1.0) * ((1.0 - done) / recipe.cool_down).min(1.0);
     let share = schedule * pace * progress.divergence.rate_share() / delay;
+    // A delay that holds many steps is a larger batch. Adam's rate follows its root, and SGD's its size.
+    let batch = now.steps_per_delay();
     let (length, steps, nesterov) = match now.rate {
-        Rate::Adam(_) => (recipe.adam_length, recipe.adam_steps, 1.0 / memory),
+        Rate::Adam(_) => {
+            let steps = recipe.adam_steps.max((recipe.adam_steps * batch).sqrt());
+            (recipe.adam_length, steps, 1.0 / memory)
+        }
         Rate::Sgd(rate) => (
             recipe.sgd_length / (1.0 + 3.0 * age / recipe.sgd_half_life).sqrt(),
-            recipe.sgd_steps * now.sgd_licence(rate) / (1.0 + recipe.sgd_decay * done),
+            recipe.sgd_steps * now.sgd_licence(rate).max(batch) / (1.0 + recipe.sgd_decay * done),
             (recipe.sgd_nesterov * delay / memory).min(1.0),
         ),
     };

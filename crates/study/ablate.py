@@ -32,6 +32,7 @@ ABLATIONS = [
     ("adam_length", 100, "Adam, very high rate"),
     ("sgd_steps", 10, "wrong labels"),
     ("sgd_decay", 0, "wrong labels"),
+    ("small_loss", 100, "wrong labels"),
     ("sgd_nesterov", 0, "race"),
     ("few_rows", 1e9, "race"),
     ("sgd_length", 0.2, "race"),

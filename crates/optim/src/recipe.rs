@@ -120,6 +120,8 @@ pub struct Recipe {
     pub sgd_steps: f32,
     /// For a user of SGD: those steps are divided by 1 + this × the share of the run that is done.
     pub sgd_decay: f32,
+    /// That decay fades away once the loss is under this share of its start.
+    pub small_loss: f32,
     /// For a user of SGD: the newest gradient is mixed into the momentum, as in Nesterov's method, with
     /// the weight of this many delays' gradients.
     pub sgd_nesterov: f32,
@@ -153,6 +155,7 @@ impl Recipe {
         adam_length: 0.2,
         sgd_steps: 2.5,
         sgd_decay: 10.0,
+        small_loss: 0.1,
         sgd_nesterov: 0.75,
         few_rows: 170.0,
         sgd_length: 0.6,

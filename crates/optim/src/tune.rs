@@ -166,11 +166,16 @@ pub fn step(now: &Conditions, mut progress: Progress, updates: u32) -> Step {
             let steps = recipe.adam_steps.max((recipe.adam_steps * batch).sqrt());
             (recipe.adam_length, steps, 1.0 / memory)
         }
-        Rate::Sgd(rate) => (
-            recipe.sgd_length / (1.0 + 3.0 * age / recipe.sgd_half_life).sqrt(),
-            recipe.sgd_steps * now.sgd_licence(rate).max(batch) / (1.0 + recipe.sgd_decay * done),
-            (recipe.sgd_nesterov * delay / memory).min(1.0),
-        ),
+        Rate::Sgd(rate) => {
+            // The decay guards against fitting noise, and a loss that is nearly gone holds little.
+            let noise = (progress.divergence.loss_left() / recipe.small_loss).min(1.0).powi(3);
+            let decay = 1.0 + recipe.sgd_decay * done * noise;
+            (
+                recipe.sgd_length / (1.0 + 3.0 * age / recipe.sgd_half_life).sqrt(),
+                recipe.sgd_steps * now.sgd_licence(rate).max(batch) / decay,
+                (recipe.sgd_nesterov * delay / memory).min(1.0),
+            )
+        }
     };
 
     progress.rounds = (progress.rounds + 1.0).min(memory);

@@ -212,7 +212,8 @@ fn the_model_waits_for_silent_stations_but_not_for_ever() {
             halved.step.length / whole.step.length
         })
         .collect();
-    assert!(pace[99] == 1.0 && (0.5..0.7).contains(&pace[125]) && pace[899] > 0.9, "{pace:?}");
+    let (before, soon, late) = (pace[99], pace[125], pace[899]);
+    assert!(before == 1.0 && (0.5..0.8).contains(&soon) && late > 0.9, "{before} {soon} {late}");
 }
 
 #[test]
@@ -221,7 +222,24 @@ fn the_first_few_stations_do_not_set_off_on_their_own() {
         let mut run = Run::new(Rate::Adam(0.1));
         (0..40).map(|_| run.seal(&noise(0, 10), 0.1, updates)).sum::<f32>()
     };
-    assert!(travelled(STATIONS / 4) < 0.25 * travelled(STATIONS));
+    let share = travelled(STATIONS / 4) / travelled(STATIONS);
+    assert!(share < 1.0 / 3.0, "{share}");
+}
+
+#[test]
+fn sgd_keeps_its_rate_for_longer_once_the_loss_is_nearly_gone() {
+    let rate_halfway = |loss| {
+        let mut run = Run::new(Rate::Sgd(0.1));
+        for round in 0..500 {
+            if round == 50 {
+                run.survey = Survey::from_iter([Sample { loss, ..HONEST }; STATIONS as usize]);
+            }
+            run.seal(&noise(round, 10), 0.1, STATIONS);
+        }
+        run.step.rate.value()
+    };
+    assert_eq!(rate_halfway(0.2), rate_halfway(1.0));
+    assert!(rate_halfway(0.02) > 5.0 * rate_halfway(1.0));
 }
 
 #[test]

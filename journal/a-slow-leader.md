@@ -74,3 +74,21 @@ It is four round trips, and for a pause a timeout that is little more than two. 
 says so, which saves the timeout, and its successor skips the pre-vote. The rest was left alone. After a
 closed connection the pre-vote is what protects a leader that still lives. Sealing before the first entry
 has committed would save one round trip, but the sealer would have to build on entries that it has not applied.
+
+## A resignation that overtakes the last entry
+
+The hand-over test failed at 470 ms after an unrelated change had shifted its timing. Over 100 seeds of that test
+the flaw was there before the change too. A resignation travels on another connection than the entries, so if the leader had
+just proposed a seal, some members took that entry and others dropped it. A successor without it lost the election.
+The next member then needed a pre-vote, a vote and a probe of the others' logs.
+
+As in Raft's transfer of leadership, a leader with a stuck disk now stops proposing, and resigns once its last entry
+has committed, or after a timeout. A leader with a slow link does not wait, since its entries are what cannot get out.
+
+| the longest silence, ms (12 stations, 80 ms round trips) | least | median | most | over 450 ms |
+| --- | --- | --- | --- | --- |
+| before the unrelated change | 263 | 359 | 1,103 | 5 of 100 |
+| after it | 263 | 359 | 537 | 8 |
+| the last entry commits first (kept) | 347 | 351 | 363 | 0 |
+
+The best case is a round trip worse, because an inherited seal no longer breaks up the silence.

@@ -70,3 +70,20 @@ fn seating_a_slow_station_does_not_lengthen_the_rounds() {
     let (without, with) = (period(2), period(3));
     assert!(with < without * 5 / 4, "rounds of {with} us, against {without}");
 }
+
+/// A resignation that overtakes the last entry can leave the successor with too short a log to win.
+#[test]
+fn a_leader_whose_disk_has_stopped_is_succeeded_in_the_very_next_term() {
+    let fault = Fault { at: FAULT_AT, span: SPAN, target: Target::Leader, harm: Harm::SlowDisk };
+    for seed in 1..=30 {
+        let (faults, calm_at) = (vec![fault.clone()], fault.at + SPAN);
+        let mut scenario = Scenario { seed, faults, calm_at, ..Scenario::quiet(5, 5) };
+        // The last entry is sent at a different point of the leader's tick in each run.
+        (scenario.far_delay, scenario.jitter) = ((30 + seed as Micros) * MS, 10 * MS);
+        scenario.settings.council_size = Some(5);
+        let mut world = World::new(scenario);
+        world.run_until(calm_at).unwrap();
+        let seals = &world.record().seals;
+        assert_eq!(seals.last().unwrap().seal.term, seals[0].seal.term + 1, "seed {seed}");
+    }
+}

@@ -330,6 +330,7 @@ impl Consensus {
 
     pub fn may_seal(&self, cx: &Context, chain: &Chain, summary: &Summary) -> bool {
         self.leader.as_ref().is_some_and(|leader| leader.may_seal(cx, chain, summary))
+            && !self.seat().is_some_and(Council::is_winding_up)
     }
 
     /// Puts off the next round.

@@ -68,7 +68,7 @@ impl Council {
         if effects.is_due(now, self.timer.ticked_at + tick) {
             self.timer.ticked_at = now;
             effects.is_due(now, now + tick);
-            let disk_is_stuck = self.disk_is_stuck(now, timeout);
+            let must_make_way = self.must_make_way(now, timeout);
             if let Some(office) = &mut self.office {
                 office.pace.tick(tick, self.me, self.raft.log());
             }
@@ -78,7 +78,7 @@ impl Council {
                 || self.timer.leaderless_since.is_some_and(|since| now - since > 8 * timeout);
             let is_learner = !self.is_voting();
             let fit = self.may_lead()
-                && !disk_is_stuck
+                && !must_make_way
                 && (needed || !around.backing_off)
                 && around.reached >= Some(self.log().base.round);
             let others = around.seats.iter().filter(|id| Some(**id) != self.timer.last_leader);

@@ -73,6 +73,26 @@ impl Council {
         self.office.as_ref().is_some_and(|office| office.pace.is_lost)
     }
 
+    /// Whether this leader is about to resign, and so must propose no more seals.
+    pub fn is_winding_up(&self) -> bool {
+        self.office.as_ref().is_some_and(|office| office.winding_up_since.is_some())
+    }
+
+    /// Whether this member's disk rules it out as the leader from now on.
+    ///
+    /// As in Raft's transfer of leadership, a leader first lets its last entry commit, for up to a
+    /// timeout. Its resignation could overtake that entry on the way to the successor alone, who would
+    /// then lose the election to longer logs.
+    pub(super) fn must_make_way(&mut self, now: Micros, timeout: Micros) -> bool {
+        let is_stuck = self.disk_is_stuck(now, timeout);
+        let Some(office) = self.office.as_mut().filter(|_| self.raft.is_leader()) else {
+            return is_stuck;
+        };
+        office.winding_up_since = is_stuck.then(|| office.winding_up_since.unwrap_or(now));
+        let has_committed = self.raft.committed_index() == self.raft.last().index;
+        office.winding_up_since.is_some_and(|since| has_committed || now - since > timeout)
+    }
+
     /// Gives up the lead.
     pub fn resign(&mut self) {
         self.raft.resign();

@@ -17,6 +17,8 @@ pub(super) struct Office {
     term: u64,
     pub watch: Watch,
     pub pace: Pace,
+    /// Since when it has proposed no seals, in order to hand over.
+    pub winding_up_since: Option<Micros>,
     /// Members that are rejoining, each with its nonce and the entry that must commit first.
     admissions: BTreeMap<StationId, Admission>,
     reviewed_at: Micros,
@@ -135,6 +137,7 @@ impl Council {
                 term,
                 watch: Watch::default(),
                 pace: Pace::new(self.resigned_term == Some(term - 1)),
+                winding_up_since: None,
                 admissions: BTreeMap::new(),
                 reviewed_at: now,
                 spared: BTreeMap::new(),

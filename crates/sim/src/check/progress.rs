@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use relaywood_proto::{Event, Micros, Round, StationId, UpdateId};
+use relaywood_proto::{Event, Micros, Node, Round, StationId, UpdateId};
 
 use super::{Checked, Checker, Violation, require};
 use crate::{Happening, Phase, Record, World};
@@ -41,7 +41,12 @@ pub fn has_drained(world: &World, time: Micros) -> Checked {
     if let Some(origin) = owed.map(|accepted| accepted.update.id.origin) {
         // An update that its origin no longer holds is not late but lost.
         let due = world.record().owed().filter(|one| one.update.id.origin == origin).count();
-        if let Some(held) = world.node(origin).map(|node| node.status().waiting as usize)
+        // One that is still on an abandoned history holds those that were sealed there too.
+        let held = |node: &Node| {
+            let status = node.status();
+            status.waiting + if world.record().is_astray(node) { status.unstable } else { 0 }
+        };
+        if let Some(held) = world.node(origin).map(|node| held(node) as usize)
             && held < due
         {
             let detail = format!("station {origin} holds {held} of its {due} unsealed updates");

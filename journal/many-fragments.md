@@ -55,6 +55,31 @@ slow disk may not have had a seat by then.
 A second day (`soak --stations 4 --seed 1`), in which no seat moved, was flat too: the council's log held 123,681 bytes in the
 first third and 125,395 in the last.
 
-Both days came before relays kept a log of seals. With that log, `soak --hours 6 --stations 4` **failed**: one of its two
-files went from 45,962 to 53,150 bytes, and the other from 47,595 to 48,134. The spells' means wander between 40,000 and
-57,000, so quarter-hour spells may be too short for files that take turns. A whole day has yet to settle that.
+Both days came before relays kept a log of seals.
+
+## Is the log of seals bounded?
+
+With that log, `soak --hours 6 --stations 4` **failed**: one of its two files went from 45,962 to 53,150 bytes, and the other
+from 47,595 to 48,134. The log is bounded, and the gauge was wrong. A file is written over once the checkpoints cover it, so
+it holds about one lap of the slow disk. The files take turns of a few minutes, and a quarter of an hour holds
+only a few turns. We ran the same six hours again, a few commits later, and noted more:
+
+| bytes, at the worst station | least spell | greatest spell | first third | last third |
+| --- | --- | --- | --- | --- |
+| the first file, mean | 38,865 | 56,346 | 45,297 | 47,889 |
+| the second file, mean | 34,445 | 55,456 | 47,633 | 48,905 |
+| both, mean (after the first spell) | 120,773 | 146,542 | 130,745 | 133,377 |
+| both, peak | 235,243 | 263,054 | | |
+
+The peak was 256,216 in the first quarter of an hour, and never 3% above that. That second run would have passed the old
+gauge, by luck. The soak now judges the two files together, with the same limit. With the writing-over removed, its short form fails:
+277,249 bytes grow to 1,281,105.
+
+**No whole day with the log of seals has been recorded yet.** One now takes over 28 minutes of processor.
+
+## One fragment took every turn
+
+A leader that cannot seal puts off its next round again and again. Its followers flushed that round's fragment each time: over 300
+updates in a minute, and none of any other fragment. An offer holds 16, so they took 20 sweeps to drain, and the
+fragment's new updates waited behind them (seed 1300055512 at ba03a00). With three fragments nobody had noticed. Now a station
+whose due fragment has been flushed since the last seal flushes the one that has waited longest.

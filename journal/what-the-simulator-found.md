@@ -1,5 +1,7 @@
 # What the simulator found
 
+The newest figures are under [the wider simulator](#the-wider-simulator). The rest of this page is about the first, narrower one.
+
 The protocol met the simulator before it met a socket, and passed 196 of its first 200 seeds. No seed
 has found an update counted twice or a wrong sum. One bug lost accepted updates, at the close of a run.
 Three early seeds forked a run or were about to: one showed a limit that had not been written down, and two
@@ -138,6 +140,65 @@ far behind with the founding roster, that successor never catches up. The run go
 
 **A pinned seed proves less than a directed test.** It takes a new course with each change, and may no longer reach the bug
 that it once found. [We measured that](pinned-seeds.md), and list there the fixes that have no test of their own.
+
+## The wider simulator
+
+The simulator now also loses any number of disks, flips bits, lies in reports, ends runs during faults and draws hundreds of
+fragments. Those were added side by side, each with its fix, and this was the first sweep of all of them together. Every row
+is a fresh range of seeds, from 1,300,000,000 up, so no row counts a seed that had been mended.
+
+| code | ordinary | upheaval | ending | many fragments | wrong | stalled | waited | excused |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 05f664b | 21,800 | 10,800 | 10,800 | 110 | 22 | 26 | 862 | 2,900 |
+| ba03a00 | 17,000 | 8,600 | 8,600 | 90 | 3 | 21 | 648 | 2,231 |
+| 7bb3e38 and the next three fixes | 1,800 | 800 | 800 | 10 | 0 | 0 | 74 | 223 |
+| 693304c, with the new choice of a parent | 1,000 | 600 | 400 | 0 | 0 | 0 | 38 | 145 |
+| 6411dcc | 3,800 | 1,800 | 2,000 | 20 | 0 | 6 | 153 | 517 |
+| 239a581 | 9,400 | 4,800 | 4,600 | 50 | 1 | 5 | 362 | 1,238 |
+| 79512cb, with written promises | 3,200 | 1,600 | 1,800 | 20 | 0 | 1 | 112 | 422 |
+| 8a6d7b1 | 7,800 | 4,000 | 3,800 | 30 | 1 | 4 | 309 | 954 |
+| b6513cc | 11,200 | 5,400 | 5,600 | 60 | 1 | 6 | 411 | 1,435 |
+| 9d36ad1 | 13,200 | 6,600 | 6,600 | 70 | 0 | 5 | 528 | 1,572 |
+| b77f21f, with the last fix to a checker below | 8,000 | 4,200 | 4,000 | 40 | 0 | 3 | 327 | 976 |
+| all | 98,200 | 49,200 | 49,000 | 500 | 28 | 77 | 3,824 | 12,613 |
+
+No one commit has had 200,000, and all of these came before the optimiser preconditioned the sealed sums.
+
+*Waited* and *excused* runs are not passes. They lost more disks than any promise covers, and were
+[judged only until then](../docs/simulator.md#lost-disks). The new choice of a parent did no visible harm, though other fixes came with it: 21 of 34,290 seeds
+stalled before it, and 11 of 28,470 after it and before the written promises. [The stalls that remain](../docs/known-issues.md#stalls-after-many-lost-disks) are listed.
+
+| seed | symptom | cause | fix |
+| --- | --- | --- | --- |
+| ending 1300001426, and 8 more alike | The run closed without an accepted update | Its origin had drained in seals that were then abandoned, and its row still said so | Only rows of the leader's own term count. Draining has since come to wait for stable seals too |
+| 1300014226, 1300015092 | A stable round was sealed again | A disk from just before the first election passed for a founding, which needs nobody's word | Only a first start does |
+| upheavals 1300006009, 1300006164 | No whole model anywhere after a blackout | A checkpoint could be ahead of the log of seals, on a disk that had been counted towards a stable round | The write-ahead rule: a checkpoint waits for the log |
+| ending 1300024104 | An honest snapshot was rejected | It was measured from a round that had been abandoned | Measure from the stable round |
+| 1300063969 | A receipt named the wrong round | After a jump the origin took its last offer for the one sealed, and a leader on an old disk had let it offer too early | It names no round for an earlier start's update |
+| 1300067291 | 0.4 s of work counted for nothing | The trainer's clock went back when rounds got shorter during an overdue step | The limit is fixed when the step begins |
+| 1300055512 | One fragment starved for 20 sweeps | [It took every turn](many-fragments.md#one-fragment-took-every-turn) | See there |
+| 1300097528 | No leader, with every station well | A founder on its first disk asked eight stations, as at a founding, and needed twelve | Once one shows a seal, it asks all |
+
+Five more forks at 05f664b were of round 1 or 3, like the second row's, and were not traced one by one. No fork has been seen since.
+
+One fix failed. We had a station take a demoted station's metadata only if they named a member that it did not know. That
+cured none of the five seeds that we tried, and was dropped. The stall needs a way for members to give up
+metadata that nobody has a model for.
+
+The other wrong answers were the simulator's own:
+
+| seed | what was wrong | now |
+| --- | --- | --- |
+| 1300040658, 1300041112, ending 1300014992 | A disk was taken to hold the newest seal in its log, even with no metadata to replay it on | It holds the round to which its files can really be brought |
+| upheaval 1300106846 | That replay missed seals that were logged out of order | It sorts them |
+| 1300018508, 1300044434, ending 1300036664 | A flip was noted under the metadata's round, and the fragment was ahead of that | Under the fragment's own round |
+| 1300066291 | `weight` did not know that a station takes a jump of its clock for a pause | It allows one more step for each jump |
+| ending 1300141671 | Two seals with the same predecessor and the same sum were taken for one | Their states must match too |
+| ending 1300161953 | An update was called lost, though its origin kept it as sealed in an abandoned history | Such a station's kept updates count |
+| ending 1300078689 (a stall) | `checkpoints` missed the end of the faults when nothing was sealed then | It reads that time from the scenario |
+
+A seed costs 75 ms of processor. With `CARGO_PROFILE_RELEASE_LTO=fat`, one codegen unit and `-C target-cpu=native` it costs 55 ms.
+A fifth of the 75 is hashing and a tenth is the coder's tables. Both are the protocol's own work, and no checker takes even 1%.
 
 ## Where the simulator was wrong
 

@@ -28,18 +28,19 @@ are from the code of the time. [results.md](results.md) has the latest ones.
 - [many-fragments.md](many-fragments.md): a slightly slow disk, an election that never ended, and a simulated day
 - [restructuring.md](restructuring.md): safety apart from policy, and the field's names for things
 - [roles.md](roles.md): roles that own their state, and their invariants
-- [operator.md](operator.md): orders, the close of a run, and recovery
+- [operator.md](operator.md): admin commands, the close of a run, and recovery
 - [counting-by-identity.md](counting-by-identity.md): an early close, and one liar that stopped all learning
 - [census.md](census.md): how any station answers for the whole run
 
 **Learning**
 
+- [optimiser.md](optimiser.md): today's optimiser, which preconditions the sealed sums
 - [two-designs.md](two-designs.md): preconditioning at the origins or at the seal, tried on a GPT
-- [whitening.md](whitening.md), [speed-not-rate.md](speed-not-rate.md) and [weight-decay.md](weight-decay.md): the optimiser
 - [look-ahead.md](look-ahead.md): none, DANA, or a forecast for each station
 - [stale-gradients.md](stale-gradients.md): what limited the race, and four changes that took 40% off it
 - [link-bound-learning.md](link-bound-learning.md): staggered fragments and local steps
 - [task-and-baselines.md](task-and-baselines.md): what we are measured against
+- [whitening.md](whitening.md), [speed-not-rate.md](speed-not-rate.md) and [weight-decay.md](weight-decay.md): the first optimiser, superseded by [optimiser.md](optimiser.md). The study's flags for it are gone
 
 **Hostile stations**
 

@@ -1,5 +1,7 @@
 # Learning when the links set the pace
 
+> The figures are of the optimiser before [optimiser.md](optimiser.md), and some of the study's flags that are named here are gone.
+
 **Problem.** In starved.toml a sweep takes a second, and a station takes 30 to 400 steps in it. The model gets
 only about 300 turns. All figures are from `relaywood-study starved --stations 32 --sync-rate 0.1`: seconds to
 the pass mark, and final points from the baseline, for two seeds. The study takes at most 8 steps a sweep.
@@ -28,7 +30,7 @@ moves. Where links are no limit it buys nothing (640 stations: 52, 48, 61 s with
 
 We expected local steps to win here. Uncorrected, they drift towards each region's classes. Corrected, they
 draw level at best, for two more copies of the model and a rate that depends on the task. Whitening probably
-supplies the curvature that they would. They stay in the study (`--local-rate`, `--drift-correction`).
+supplies the curvature that they would. They were in the study (`--local-rate`, `--drift-correction`).
 
 ## A coarser grid for shorter sweeps
 

@@ -1,5 +1,7 @@
 # No look-ahead, DANA, or a forecast for each station
 
+> The figures are of the optimiser before [optimiser.md](optimiser.md), and some of the study's flags that are named here are gone.
+
 **Problem.** A gradient lands up to 3.5 s after the model was read in harrowgate, and 6 s in lag.toml.
 
 DANA takes every gradient where momentum would carry the model if all pushing stopped. That is the same

@@ -1,5 +1,7 @@
 # What the norm bound bounds
 
+> Since [optimiser.md](optimiser.md), a step's greatest length does not depend on the sum, and the limit on a sum's whole reach through momentum is gone.
+
 **Problem.** No message may move the model further than the bound, momentum included.
 
 1. **Derive everything from the cap on one offer**, as the starting design does. That must allow for all n

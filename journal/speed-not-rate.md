@@ -1,6 +1,6 @@
 # Scheduling the speed, not the rate
 
-The constants have since been refitted: [stale-gradients.md](stale-gradients.md) has the newer times.
+> **Superseded by [optimiser.md](optimiser.md).** The run now follows the user's rate, and the study no longer has the schedule that is described here.
 
 **Problem.** A rate worked out from the user's hint is only as good as the hint. Our eleven tasks' best
 rates run from 0.025 to 1.6, and the default is 0.1. Whitening changes the gradient's scale besides.

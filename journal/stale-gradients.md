@@ -1,5 +1,7 @@
 # What limited the race
 
+> The figures are of the optimiser before [optimiser.md](optimiser.md), and some of the study's flags that are named here are gone.
+
 **Problem.** We reached the pass mark in 68 s, against 154 s for synchronous training, and wanted 4 times. Anything
 that makes a better optimiser helps the rival too, so the question was what holds back only us.
 

@@ -1,5 +1,7 @@
 # A faster optimiser overfits
 
+> **Superseded by [optimiser.md](optimiser.md).** The run no longer adds a penalty of its own, and the study's `--no-decay` is gone.
+
 **Problem.** The baseline's rate is picked by test accuracy, so it also picks when to stop. We get far further
 in the same time. On the built-in task that is a gain, but on smaller data sets accuracy peaked early and
 then fell, which breaks the promise. There is no validation set, and holding rows back would cost data.

@@ -1,5 +1,7 @@
 # Whitening the gradient
 
+> **Superseded by [optimiser.md](optimiser.md).** Origins no longer whiten their gradients, and the study's flags that are named here are gone.
+
 **Problem.** With a slowest step of 3.3 s, delay fixes how often the model can turn, whatever the protocol
 does. The first optimiser (44e0b9c: momentum, DANA, a rate that falls with the lag) ended harrowgate at 64.4%
 against 78.7%. Given the right hint, a later plain version needed 458 s for the pass mark with 64 stations.

@@ -58,5 +58,5 @@ class Status:
     received_bytes: int
     #: The address of its live page.
     page: str | None
-    #: Why it cannot join the run or write to its disk, while that lasts.
+    #: Why it has halted or cannot join or write, or that the run is diverging, while that lasts.
     trouble: str | None

@@ -53,7 +53,8 @@ class Optimizer(torch.optim.Optimizer):
         """Hands over the gradients, and moves the model to where the next ones should be taken.
 
         It never waits for the network. Afterwards every `.grad` is None. A step whose gradients are
-        not all finite is left out, with a warning. Giving the `loss` puts it on the status page.
+        not all finite is left out, with a warning. The `loss` goes on the live page, corrects a slow
+        station's gradient for its delay, and lets the run notice that it is diverging.
         """
         if closure is not None:
             with torch.enable_grad():

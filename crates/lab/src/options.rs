@@ -11,7 +11,7 @@ pub struct Options {
     pub with_vectors: bool,
     /// Whether they note every parcel that arrives.
     pub with_heard: bool,
-    /// Whether to run the synchronous baseline.
+    /// Whether to run the two synchronous baselines.
     pub baseline: bool,
     /// Whether to run gossip too, which can take minutes.
     pub gossip: bool,
@@ -20,7 +20,7 @@ pub struct Options {
 }
 
 impl Options {
-    /// The usual options: lean records, and the synchronous baseline.
+    /// The usual options: lean records, and the synchronous baselines.
     pub fn new(out: PathBuf) -> Options {
         let monitors = Vec::new();
         Options {

@@ -1,8 +1,8 @@
 //! Counting a round's updates, from which the optimiser learns how many stations are taking part.
 //!
-//! Too high a count hides the stations that are missing, for whom the run should wait. A partly trusted station
-//! can name any number of empty updates. So each counts once a round, and a token bucket holds them all
-//! to a little over what as many honest stations would send.
+//! Too high a count hides the stations that are missing, for whom the run should wait. A partly trusted
+//! station can name any number of empty updates. So each counts once a round, and a token bucket holds
+//! them all to a little over what as many honest stations would send.
 
 use crate::config::PARTICIPATION_HEADROOM;
 use crate::{Entry, Roster, Verdict};

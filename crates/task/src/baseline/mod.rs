@@ -22,7 +22,7 @@ use crate::{Dataset, Mlp, Task, Trainer};
 const MOMENTUM: f32 = 0.9;
 const WARM_UP_SHARE: f32 = 0.05;
 const CURVE_POINTS: usize = 50;
-/// The rates tried are the hint times a power of two, up to this one.
+/// The rates tried are the user's times a power of two, up to this one.
 const MAX_OCTAVES: i32 = 12;
 /// Stations whose models are evaluated, where each has its own.
 const SAMPLED_STATIONS: usize = 7;

@@ -56,6 +56,9 @@ and reached 79.0%, against 609 and 79.0% without the attack.
 
 ## Where one station still moves a setting by over a tenth
 
+> This section is of the optimiser before [optimiser.md](optimiser.md). With that one, its test passes: padding moves the rate by 1.2% at
+> 4 stations, and a delayed quantisation step is 5.7% off at 3, at worst over two seeds.
+
 Our first twin runs failed, and we took it for noise. Part of it was. The rest is real, and is not in the table above.
 
 - **It can delay a new quantisation step.** A leaf's word on its own delay keeps up to 4 s of rounds open, and new terms start after those. With norms that

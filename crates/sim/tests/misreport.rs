@@ -80,7 +80,6 @@ fn empty_updates_do_not_pass_for_a_backlog() {
 
 /// The cases that the two tests above leave out.
 #[test]
-#[ignore = "fails: see docs/known-issues.md"]
 fn nothing_else_that_one_station_does_moves_a_setting_by_a_tenth() {
     let swelling = Scenario { steady_norms: false, ..reports_only(3, None) };
     let changes = [

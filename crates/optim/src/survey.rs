@@ -100,7 +100,7 @@ impl Survey {
         }
     }
 
-    /// A quantile, from 0 to 1, of the stations' loop times.
+    /// A quantile, from 0 to 1, of the stations' commit latencies.
     pub fn commit_latency_s(&self, quantile: f32) -> f32 {
         self.commit_latency_s.quantile(quantile)
     }
@@ -108,11 +108,6 @@ impl Survey {
     /// A quantile, from 0 to 1, of the stations' step times.
     pub fn step_s(&self, quantile: f32) -> f32 {
         self.step_s.quantile(quantile)
-    }
-
-    /// The median training loss.
-    pub fn loss(&self) -> f32 {
-        self.loss.quantile(0.5)
     }
 
     /// The mean training loss, without the outer tenths.

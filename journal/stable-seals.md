@@ -64,6 +64,13 @@ stable seal takes a third of those outside, and vouching takes the rest and one 
 We expected that to shrink the share of seeds that the simulator excuses. It hardly did: 90 of 2,000 ordinary seeds before and 91 after, and 13.5% and
 12.5% of upheavals. In 240 of 246 such runs, no station that may relay had a copy of the seal left, and no rule can help that.
 
+## An abandoned command to finish
+
+A station refused all metadata with fewer of the operator's commands than its own, so that no seal could bring back an older roster. In ending
+1300161953 the command was to finish, its seal was abandoned, and one station held to it for ever, with an update that nobody else had.
+Metadata with fewer commands is now taken if the roster is the same. We did not extend that to other rosters on the word of a
+trusted signer, because one hostile member could then undo the removal of another.
+
 ## What is left
 
 A member whose term is raised by another's question may be elected in it without asking for itself. That is safe while there is one

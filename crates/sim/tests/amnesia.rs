@@ -387,3 +387,21 @@ fn founders_on_their_first_disks_ask_everyone_once_they_hear_of_a_seal() {
     let faults = vec![fault(20_100, 21_000, COUNCIL, crash(Loss::Recent(60 * SECOND)))];
     assert_eq!(finish(World::new(scenario(faults))).abandoned, 0);
 }
+
+/// It could not even be given again, if the others had closed the run before the minority returned.
+#[test]
+fn a_minority_does_not_hold_to_an_abandoned_command_to_finish() {
+    let operator = Operator { new_ends: vec![(16 * SECOND, 3000 * SECOND)], ..Operator::default() };
+    let mut world = World::new(Scenario {
+        operator: Some(operator),
+        ..scenario(minority_seals_and_goes_away())
+    });
+    let commands = |world: &World| {
+        world.nodes().map(|(_, node)| node.chain().metadata().admin.commands()).max()
+    };
+    world.run_until(20 * SECOND).unwrap();
+    assert_eq!(commands(&world), Some(1));
+    world.run_until(60 * SECOND).unwrap();
+    assert_eq!(commands(&world), Some(0));
+    finish(world);
+}

@@ -272,7 +272,9 @@ impl SealedMetadata {
             }
             None => self.metadata.roster == known.roster && theirs.leaving.is_empty(),
         };
-        let is_recent = (theirs.epoch(), theirs.commands()) >= (ours.epoch(), ours.commands());
+        // Our last commands may have been abandoned with their seals. No seal may undo one that changed the roster.
+        let is_recent = (theirs.epoch(), theirs.commands()) >= (ours.epoch(), ours.commands())
+            || theirs.epoch() == ours.epoch() && roster == known.commanded_roster();
         if !roster_holds || !is_recent || (theirs.run, theirs.operator) != (ours.run, ours.operator)
         {
             return Err(Rejection::Mismatch("the operator's latest roster"));

@@ -19,7 +19,6 @@ CASES = {
     "wrong labels": f"brief {TASKS}/noisy --stations 32",
 }
 ABLATIONS = [
-    ("warm_up", 20, "race"),
     ("cool_down", 0.01, "Adam, high rate"),
     ("memory", 10, "race"),
     ("memory_growth", 0, "race"),

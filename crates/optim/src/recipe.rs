@@ -94,11 +94,9 @@ impl From<Rate> for Optimizer {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Recipe {
-    /// The delays over which the rate rises at the start.
-    pub warm_up: f32,
     /// The last share of the run, over which the rate falls linearly to zero.
     pub cool_down: f32,
-    /// The delays that momentum and the preconditioner remember at first.
+    /// The delays that momentum and the preconditioner remember at first, and over which the rate rises.
     pub memory: f32,
     /// The share of the run so far that they remember besides, and that the sealed weights average.
     pub memory_growth: f32,
@@ -142,7 +140,6 @@ pub struct Recipe {
 impl Recipe {
     /// What Relaywood runs with.
     pub const DEFAULT: Recipe = Recipe {
-        warm_up: 1.5,
         cool_down: 0.8,
         memory: 1.5,
         memory_growth: 0.05,
@@ -170,7 +167,6 @@ impl Recipe {
     pub fn synchronous(speed: f32, memory: f32) -> Recipe {
         let ours = Recipe::DEFAULT;
         Recipe {
-            warm_up: 2.0,
             cool_down: 1.0,
             memory: memory * 1.6,
             memory_growth: 0.07,

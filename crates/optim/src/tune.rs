@@ -157,7 +157,7 @@ pub fn step(now: &Conditions, mut progress: Progress, updates: u32) -> Step {
 
     let grown = (recipe.memory_growth * age).min(LONGEST_MEMORY);
     let memory = (delay * (recipe.memory + grown)).max(1.0);
-    let schedule = (age / recipe.warm_up).min(1.0) * ((1.0 - done) / recipe.cool_down).min(1.0);
+    let schedule = (age / recipe.memory).min(1.0) * ((1.0 - done) / recipe.cool_down).min(1.0);
     let share = schedule * pace * progress.divergence.rate_share() / delay;
     // A delay that holds many steps is a larger batch. Adam's rate follows its root, and SGD's its size.
     let batch = now.steps_per_delay();

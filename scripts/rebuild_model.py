@@ -73,9 +73,10 @@ def rebuild(folder, updates, seals):
     layout = json.loads((folder / "report.json").read_text())["layout"]
     weights, columns = read_model(folder / "initial.safetensors")
     lengths = [sum(b - a for a, b in spans) for spans in layout]
+    sparing = [len(layout) > 8 or length >= 900_000 for length in lengths]
     fragments = [
-        [Strip(weights[a:b].reshape(-1, columns[a]).copy(), length) for a, b in spans]
-        for spans, length in zip(layout, lengths, strict=True)
+        [Strip(weights[a:b].reshape(-1, columns[a]).copy(), is_sparing) for a, b in spans]
+        for spans, is_sparing in zip(layout, sparing, strict=True)
     ]
     for seal in seals:
         total = sum_of(seal, updates, len(layout), lengths[seal["fragment"]])

@@ -45,10 +45,10 @@ def blend(average, value, share):
 class Side:
     """The covariance of a strip's rows or of its columns, in blocks, and their damped inverses."""
 
-    def __init__(self, length, other, fragment_length):
+    def __init__(self, length, other, is_sparing):
         length = length if min(length, other) > 1 else 0
-        widest = other // 8 if fragment_length >= 900_000 else max(64, 4 * other)
-        widest = min(max(widest, 1), 256)
+        widest = other // 8 if is_sparing else max(64, 4 * other)
+        widest = min(max(min(widest, 2**22 // max(length, 1)), 1), 256)
         even = -(-length // max(-(-length // widest), 1))
         width = min(max(-(-even // 16) * 16, 1), widest)
         self.blocks = [slice(at, min(at + width, length)) for at in range(0, length, width)]
@@ -69,12 +69,12 @@ class Side:
 class Strip:
     """Some whole rows of one tensor, with the optimiser's state for them."""
 
-    def __init__(self, weights, fragment_length):
+    def __init__(self, weights, is_sparing):
         rows, columns = weights.shape
         self.iterate = self.weights = weights
         self.momentum, self.moments = np.zeros_like(weights), np.zeros(rows, f32)
-        self.inputs = Side(columns, rows, fragment_length)
-        self.outputs = Side(rows, columns, fragment_length)
+        self.inputs = Side(columns, rows, is_sparing)
+        self.outputs = Side(rows, columns, is_sparing)
         self.boost = f32(1)
 
     def power(self):

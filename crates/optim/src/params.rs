@@ -17,6 +17,8 @@ const SGD_REACH: f32 = 10.0;
 /// A tensor with fewer inputs than this, such as a bias, moves as if it had this many.
 const FEWEST_INPUTS: usize = 32;
 
+/// A fragment this long is sparing with memory, as a large model's are.
+const LONG_FRAGMENT: usize = 900_000;
 /// Sums of the squares of gradients up to this size cannot overflow.
 const LARGEST: f32 = 1e12;
 
@@ -87,15 +89,16 @@ pub(crate) struct Part {
 }
 
 impl Part {
-    /// Reads `[rows, columns, rate_share, weight_decay]` for each strip, unless those make no sense
-    /// or do not add up to `len`.
+    /// Reads `[rows, columns, rate_share, weight_decay]` for each strip, and then a 1 if the model is
+    /// large. It is `None` if they make no sense or do not add up to `len`.
     fn all(description: &[f32], len: usize) -> Option<Vec<Part>> {
-        let (strips, []) = description.as_chunks::<4>() else { return None };
+        let (strips, large @ ([] | [1.0])) = description.as_chunks::<4>() else { return None };
+        let is_sparing = !large.is_empty() || len >= LONG_FRAGMENT;
         let (mut values, mut statistics) = (0..0, 0..0);
         let part = |&[rows, columns, rate_share, weight_decay]: &[f32; 4]| {
             let shape = [rows as usize, columns as usize];
             let size = shape[0].checked_mul(shape[1]).filter(|size| (1..=len).contains(size))?;
-            let preconditioner = Preconditioner::new(shape, len);
+            let preconditioner = Preconditioner::new(shape, is_sparing);
             values = values.end..values.end + size;
             statistics = statistics.end..statistics.end + preconditioner.statistics_len();
             let (values, statistics) = (values.clone(), statistics.clone());
@@ -121,6 +124,16 @@ impl Part {
             }
         }
     }
+}
+
+/// What [`Part::all`] reads.
+fn describe(strips: &[Strip], groups: &[Group]) -> Vec<f32> {
+    let numbers = |strip: &Strip| {
+        let group = groups.get(strip.tensor).copied().unwrap_or_default();
+        [strip.shape[0] as f32, strip.shape[1] as f32, group.rate_share, group.weight_decay]
+    };
+    let large = strips.iter().any(|strip| strip.of_large_model).then_some(1.0);
+    strips.iter().flat_map(numbers).chain(large).collect()
 }
 
 /// What the last step did. It only guides the look-ahead, so it is neither sealed nor saved.
@@ -160,11 +173,7 @@ impl Params {
     /// # Panics
     /// If a strip lies outside the model, or a rate or a weight decay is negative or not finite.
     pub fn new(model: &[f32], strips: &[Strip], optimizer: &Optimizer) -> Self {
-        let describe = |strip: &Strip| {
-            let group = optimizer.groups.get(strip.tensor).copied().unwrap_or_default();
-            [strip.shape[0] as f32, strip.shape[1] as f32, group.rate_share, group.weight_decay]
-        };
-        let description: Arc<[f32]> = strips.iter().flat_map(describe).collect();
+        let description: Arc<[f32]> = describe(strips, &optimizer.groups).into();
         let iterate = strips.iter().map(|strip| &model[strip.range()]).collect::<Vec<_>>().concat();
         let parts = Part::all(&description, iterate.len()).expect("the groups have been checked");
         Self {
@@ -181,8 +190,9 @@ impl Params {
     /// The most values in the [tensors](Self::tensors) of a fragment of these strips.
     pub fn most_values(strips: &[Strip]) -> usize {
         let len = strips.iter().map(|strip| strip.range().len()).sum();
-        let others = |strip: &Strip| 4 + Preconditioner::new(strip.shape, len).statistics_len();
-        3 * len + strips.iter().map(others).sum::<usize>()
+        let description = describe(strips, &[]);
+        let parts = Part::all(&description, len).unwrap_or_default();
+        3 * len + parts.last().map_or(0, |last| last.statistics.end) + description.len()
     }
 
     /// The model's weights.

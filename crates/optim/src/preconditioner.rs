@@ -18,8 +18,8 @@ use crate::vector::flush;
 const WIDEST_BLOCK: usize = 256;
 /// However short its other side, a strip of a small model gets blocks this wide.
 const NARROWEST_BLOCK: usize = 64;
-/// Only a large model has fragments this long.
-const LONG_FRAGMENT: usize = 900_000;
+/// The most values in one side's covariances. A side that is too long for that gets narrower blocks.
+const LARGEST_SIDE: usize = 1 << 22;
 /// The most that origins multiply a faint strip by, or divide a strong one by.
 const MOST_BOOST: f32 = 1024.0;
 /// As in Adam, gradients whose squares are under this are not scaled up.
@@ -47,14 +47,10 @@ struct Block {
 
 impl Side {
     /// A side of `len`, in a strip whose other side has `other`. A vector's sides have no blocks.
-    fn new([len, other]: [usize; 2], fragment_len: usize, start: usize) -> Side {
+    fn new([len, other]: [usize; 2], is_sparing: bool, start: usize) -> Side {
         let len = if len.min(other) > 1 { len } else { 0 };
-        let widest = match fragment_len {
-            // A large model's statistics are held to half the size of its weights.
-            LONG_FRAGMENT.. => other / 8,
-            _ => NARROWEST_BLOCK.max(4 * other),
-        };
-        let widest = widest.clamp(1, WIDEST_BLOCK);
+        let widest = if is_sparing { other / 8 } else { NARROWEST_BLOCK.max(4 * other) };
+        let widest = widest.min(LARGEST_SIDE / len.max(1)).clamp(1, WIDEST_BLOCK);
         let even = len.div_ceil(len.div_ceil(widest).max(1));
         Side { len, width: even.next_multiple_of(TILE_COLUMNS).clamp(1, widest), start }
     }
@@ -137,9 +133,10 @@ fn scale_rows(values: &mut [f32], gains: &[f32]) {
 }
 
 impl Preconditioner {
-    pub fn new([rows, columns]: [usize; 2], fragment_len: usize) -> Self {
-        let inputs = Side::new([columns, rows], fragment_len, 1 + rows);
-        let outputs = Side::new([rows, columns], fragment_len, inputs.end());
+    /// One that `is_sparing` holds its blocks to half the size of the strip's weights.
+    pub fn new([rows, columns]: [usize; 2], is_sparing: bool) -> Self {
+        let inputs = Side::new([columns, rows], is_sparing, 1 + rows);
+        let outputs = Side::new([rows, columns], is_sparing, inputs.end());
         Self { rows, columns, inputs, outputs }
     }
 

@@ -1,14 +1,19 @@
 //! How a model's tensors are shared out between fragments.
 
+use std::cmp::Reverse;
 use std::ops::Range;
 
 /// Fewer rows than this say too little about a layer's inputs to precondition them.
 const FEWEST_ROWS: usize = 16;
 /// With many fragments, strips stay this tall so that the preconditioner takes little memory.
 const FEWEST_ROWS_IN_LARGE_MODELS: usize = 256;
-const MANY_FRAGMENTS: usize = 8;
+/// A model with more fragments than this is large.
+pub(crate) const MANY_FRAGMENTS: usize = 8;
+/// The most rows or columns in a strip. A longer row would not fit in a fragment.
+const LONGEST_SIDE: usize = 1 << 20;
 
-/// Whole rows of one tensor, next to each other in the model's flat list of parameters.
+/// Whole rows of one tensor, next to each other in the model's flat list of parameters, or a piece of
+/// one very long row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Strip {
     /// The tensor's number.
@@ -17,6 +22,8 @@ pub struct Strip {
     pub start: usize,
     /// Its `[rows, columns]`.
     pub shape: [usize; 2],
+    /// Whether the model is large, so that the preconditioner must be sparing with memory.
+    pub of_large_model: bool,
 }
 
 impl Strip {
@@ -34,23 +41,45 @@ impl Strip {
 pub fn deal(shapes: &[[usize; 2]], fragments: usize) -> Vec<Vec<Strip>> {
     let fragments = fragments.max(1);
     let parameters: usize = shapes.iter().map(|[rows, columns]| rows * columns).sum();
-    let fewest_rows =
-        if fragments > MANY_FRAGMENTS { FEWEST_ROWS_IN_LARGE_MODELS } else { FEWEST_ROWS };
+    let of_large_model = fragments > MANY_FRAGMENTS;
+    let (mut strips, mut start) = (Vec::new(), 0);
+    for (tensor, &shape) in shapes.iter().enumerate().filter(|(_, shape)| !shape.contains(&0)) {
+        for shape in cut(shape, parameters, fragments) {
+            strips.push(Strip { tensor, start, shape, of_large_model });
+            start += shape[0] * shape[1];
+        }
+    }
+    if of_large_model {
+        // A strip may be as long as a fragment, so the short ones are kept for filling the gaps.
+        strips.sort_by_key(|strip| Reverse(strip.range().len()));
+    }
     let mut dealt = vec![(0, Vec::new()); fragments];
-    let mut start = 0;
-    for (tensor, &[rows, columns]) in shapes.iter().enumerate().filter(|(_, s)| !s.contains(&0)) {
-        let most_rows = (parameters / fragments / columns).max(1);
-        let height = rows.div_ceil(fragments).max(fewest_rows).min(most_rows);
-        for row in (0..rows).step_by(height) {
-            let strip = Strip { tensor, start, shape: [height.min(rows - row), columns] };
-            start = strip.range().end;
-            if let Some((len, strips)) = dealt.iter_mut().min_by_key(|(len, _)| *len) {
-                *len += strip.range().len();
-                strips.push(strip);
-            }
+    for strip in strips {
+        if let Some((len, strips)) = dealt.iter_mut().min_by_key(|(len, _)| *len) {
+            *len += strip.range().len();
+            strips.push(strip);
         }
     }
     dealt.into_iter().map(|(_, strips)| strips).collect()
+}
+
+/// The shapes of one tensor's strips, in order.
+fn cut([rows, columns]: [usize; 2], parameters: usize, fragments: usize) -> Vec<[usize; 2]> {
+    let pieces = |len: usize, each: usize| (0..len).step_by(each).map(move |at| each.min(len - at));
+    let even = |len: usize, most: usize| len.div_ceil(len.div_ceil(most));
+    if columns > LONGEST_SIDE {
+        let row = pieces(columns, even(columns, LONGEST_SIDE)).map(|width| [1, width]);
+        return Vec::from_iter(row).repeat(rows);
+    }
+    let height = |fewest_rows: usize, most_rows: usize| {
+        rows.div_ceil(fragments).max(fewest_rows).min(most_rows.clamp(1, LONGEST_SIDE))
+    };
+    let height = if fragments > MANY_FRAGMENTS {
+        even(rows, height(FEWEST_ROWS_IN_LARGE_MODELS, parameters.div_ceil(fragments * columns)))
+    } else {
+        height(FEWEST_ROWS, parameters / fragments / columns)
+    };
+    pieces(rows, height).map(|height| [height, columns]).collect()
 }
 
 #[cfg(test)]
@@ -72,6 +101,19 @@ mod tests {
                 let len: usize = strips.iter().map(|strip| strip.range().len()).sum();
                 assert!(len > 0 && len < 2 * parameters / fragments, "{len} of {parameters}");
             }
+        }
+    }
+
+    #[test]
+    fn no_fragment_of_a_large_model_is_much_longer_than_the_rest() {
+        let weights = [[3072, 1024], [1024, 1024], [4096, 1024], [1024, 4096]];
+        let transformer = weights.map(|[rows, columns]| [[rows, columns], [rows, 1]]).concat();
+        for shapes in [transformer.repeat(8), vec![[50_000, 768]], vec![[1, (1 << 24) + 1]]] {
+            let parameters: usize = shapes.iter().map(|[rows, columns]| rows * columns).sum();
+            let dealt = deal(&shapes, parameters.div_ceil(1 << 20));
+            let len = |strips: &Vec<Strip>| strips.iter().map(|s| s.range().len()).sum::<usize>();
+            assert_eq!(dealt.iter().map(len).sum::<usize>(), parameters);
+            assert!(dealt.iter().all(|strips| len(strips) < 1_300_000));
         }
     }
 }

@@ -5,6 +5,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::divergence::Divergence;
+use crate::strips::MANY_FRAGMENTS;
 use crate::{Damping, Diverging, Rate, Recipe, Scale, Step, Survey};
 
 const SHORTEST_SWEEP_S: f32 = 0.1;
@@ -20,8 +21,6 @@ const REFRESHES: f32 = 10.0;
 const SLOWEST_PACE: f32 = 0.02;
 /// Participation is averaged over a delay, and at least this many sweeps: slow links deliver in lumps.
 const PARTICIPATION_SWEEPS: f32 = 8.0;
-/// A model with more fragments than this is large: its sweep is set by the size of a sum.
-const MANY_FRAGMENTS: u32 = 8;
 /// What a sum of many stations is held to, as a variance in quantisation steps. That takes 5.4 bits.
 const SUM_VARIANCE: f32 = 100.0;
 /// With coarser steps than this many times its root mean square, an update carries too little.
@@ -53,6 +52,11 @@ pub struct Conditions<'a> {
 }
 
 impl Conditions<'_> {
+    /// Whether the model is so large that its sweep is set by the size of a sum.
+    fn is_large(&self) -> bool {
+        self.fragments as usize > MANY_FRAGMENTS
+    }
+
     /// The mean age of a gradient when it takes effect.
     fn delay_sweeps(&self) -> f32 {
         let delay = self.survey.typical_delay_s() / self.sweep_s + 0.5;
@@ -78,7 +82,7 @@ impl Conditions<'_> {
         // variance of its mean size, which is 0.8 of its root mean square.
         let each = SUM_VARIANCE / self.stations as f32;
         let steps = if each > 1.0 / 3.0 { (each - 1.0 / 6.0).sqrt() } else { each / 0.8 };
-        let coarsest = if self.fragments > MANY_FRAGMENTS { COARSEST_QUANT_STEP } else { 1.0 };
+        let coarsest = if self.is_large() { COARSEST_QUANT_STEP } else { 1.0 };
         self.quant_step.unwrap_or(steps.recip().min(coarsest))
     }
 
@@ -185,7 +189,7 @@ pub fn step(now: &Conditions, mut progress: Progress, updates: u32) -> Step {
         progress.unrefreshed = 0.0;
     }
     // A large model has no memory to spare for a second copy of its weights.
-    let averaged = if now.fragments > MANY_FRAGMENTS { 0.0 } else { grown };
+    let averaged = if now.is_large() { 0.0 } else { grown };
     Step {
         length: length * share,
         rate: now.rate.times(steps * share),

@@ -69,7 +69,8 @@ impl Learner {
         }
     }
 
-    /// A learner that takes three bytes a parameter, not nine, and adds up less exactly.
+    /// A learner that takes three bytes a parameter, not nine, and adds up less exactly. It is
+    /// meant to look at each sealed state once, and then frees what that state kept for the look-ahead.
     pub fn compact(len: usize, recipe: Recipe) -> Self {
         let gradient_sum = Accumulator::Compact { bits: vec![0; len], dither: 0 };
         Self { gradient_sum, rounding_error: vec![0; len], ..Self::new(0, recipe) }
@@ -83,7 +84,8 @@ impl Learner {
         self.boosts = outlook.params.boosts();
         if matches!(self.gradient_sum, Accumulator::Compact { .. }) {
             // A sealed step takes up to half of the bound, and two forecasts may point opposite ways.
-            return outlook.forecast(&self.recipe, outlook.most_move / 4.0, weights_out);
+            outlook.forecast(&self.recipe, outlook.most_move / 4.0, weights_out);
+            return outlook.params.last.forget_moves();
         }
         outlook.forecast(&self.recipe, f32::INFINITY, weights_out);
         let first = || (weights_out.to_vec(), outlook.sealed_sweeps);

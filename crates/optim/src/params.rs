@@ -1,7 +1,7 @@
 //! A fragment's sealed state, and the one deterministic step that changes it.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError};
 
 use serde::{Deserialize, Serialize};
 
@@ -137,13 +137,25 @@ fn describe(strips: &[Strip], groups: &[Group]) -> Vec<f32> {
 }
 
 /// What the last step did. It only guides the look-ahead, so it is neither sealed nor saved.
-#[derive(Clone, Debug, Default)]
+#[derive(Debug, Default)]
 pub(crate) struct LastStep {
     pub step: Step,
     /// What it took off the iterate, in bf16.
-    pub moves: Vec<u16>,
+    moves: Mutex<Arc<Vec<u16>>>,
     /// What it multiplied each strip's direction by.
     pub scales: Vec<f32>,
+}
+
+impl LastStep {
+    /// The moves, unless they have been forgotten.
+    pub fn moves(&self) -> Arc<Vec<u16>> {
+        self.moves.lock().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+
+    /// Gives back the two bytes a parameter that the moves take.
+    pub fn forget_moves(&self) {
+        *self.moves.lock().unwrap_or_else(PoisonError::into_inner) = Arc::default();
+    }
 }
 
 /// One fragment's sealed state. It is the same at every station, bit for bit.
@@ -158,7 +170,7 @@ pub struct Params {
     /// The strips, as floats so that all of the state is tensors.
     description: Arc<[f32]>,
     pub(crate) parts: Arc<[Part]>,
-    pub(crate) last: LastStep,
+    pub(crate) last: Arc<LastStep>,
 }
 
 impl PartialEq for Params {
@@ -183,7 +195,7 @@ impl Params {
             iterate,
             description,
             parts: parts.into(),
-            last: LastStep::default(),
+            last: Arc::default(),
         }
     }
 
@@ -218,7 +230,7 @@ impl Params {
         let fit = momentum.len() == iterate.len()
             && [0, iterate.len()].contains(&average.len())
             && statistics.len() == parts.last().map_or(0, |last| last.statistics.end);
-        let (description, parts, last) = (description.into(), parts.into(), LastStep::default());
+        let (description, parts, last) = (description.into(), parts.into(), Arc::default());
         fit.then_some(Self { iterate, average, momentum, statistics, description, parts, last })
     }
 
@@ -282,7 +294,7 @@ impl Params {
             average.extend(pairs.map(|(old, new)| old + step.average_share * (new - old)));
         }
         let (description, parts) = (self.description.clone(), self.parts.clone());
-        let last = LastStep { step: *step, moves, scales };
+        let last = Arc::new(LastStep { step: *step, moves: Arc::new(moves).into(), scales });
         Self { iterate, average, momentum, statistics, description, parts, last }
     }
 

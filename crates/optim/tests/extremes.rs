@@ -1,6 +1,6 @@
 //! Odd shapes, and numbers that no honest leader would send.
 
-use relaywood_optim::{Params, Rate, Step, deal};
+use relaywood_optim::{Heard, Learner, Optimizer, Outlook, Params, Rate, Recipe, Step, deal};
 
 fn step() -> Step {
     Step {
@@ -57,4 +57,25 @@ fn a_model_of_any_shape_takes_a_step() {
             assert_eq!(Params::from_tensors(tensors(&after)), Some(after));
         }
     }
+}
+
+fn look(learner: &mut Learner, params: &Params, heard: &[Heard]) -> Vec<f32> {
+    let (lead_sweeps, step_sweeps, sealed_sweeps, most_move) = (3.0, 1.0, 1, 1.0);
+    let outlook = Outlook { params, heard, lead_sweeps, step_sweeps, sealed_sweeps, most_move };
+    let mut point = params.weights().to_vec();
+    learner.look_ahead(&outlook, &mut point);
+    point
+}
+
+/// A matrix of 24 values and a vector of 8.
+fn small(optimizer: impl Into<Optimizer>) -> Params {
+    Params::new(&[0.5; 32], &deal(&[[4, 6], [8, 1]], 1)[0], &optimizer.into())
+}
+
+#[test]
+fn a_compact_learner_looks_ahead_once_and_then_frees_the_last_move() {
+    let params = small(Rate::Adam(0.01)).stepped(&step(), &[1; 32], 0.1);
+    let mut learner = Learner::compact(32, Recipe::DEFAULT);
+    assert!(look(&mut learner, &params, &[])[0] < params.weights()[0]);
+    assert_eq!(look(&mut learner, &params, &[]), params.weights());
 }

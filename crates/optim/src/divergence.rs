@@ -11,13 +11,16 @@ const OVER_THE_START: f32 = 0.15;
 const HALVING: f32 = 2.0;
 const DOUBLING: f32 = 200.0;
 const MOST_HALVINGS: f32 = 6.0;
+/// A loss that stays too high for this many delays is taken as a new start. The rate was not the
+/// cause: the data has become harder, say, or the loss has gained a term.
+const PATIENCE: f32 = 200.0;
 
 /// A run's loss is too high, and it has slowed itself down.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Diverging {
     /// The stations' mean training loss.
     pub loss: f32,
-    /// What that was at the start.
+    /// What that was at the start, or when the run last gave up waiting for it to come down.
     pub first_loss: f32,
     /// The least that it has been.
     pub least_loss: f32,
@@ -46,6 +49,8 @@ pub(crate) struct Divergence {
     loss: f32,
     /// How many times the rate has been halved.
     halvings: f32,
+    /// The delays for which the loss has been too high.
+    waited: f32,
 }
 
 impl Divergence {
@@ -56,10 +61,15 @@ impl Divergence {
             return;
         }
         if !has_moved || self.first_loss == 0.0 {
-            *self = Divergence { first_loss: loss, least_loss: loss, loss, halvings: 0.0 };
+            *self =
+                Divergence { first_loss: loss, least_loss: loss, loss, ..Divergence::default() };
         }
         self.loss += (loss - self.loss) * (delays / HALVING).min(1.0);
         self.least_loss = self.least_loss.min(self.loss);
+        self.waited = if self.diverging().is_some() { self.waited + delays } else { 0.0 };
+        if self.waited > PATIENCE {
+            (self.first_loss, self.least_loss) = (self.loss, self.loss);
+        }
         // Once the loss is falling again, a lower rate would only slow its way back.
         let is_rising = self.diverging().is_some() && loss >= self.loss;
         let change = if is_rising { delays / HALVING } else { -delays / DOUBLING };
@@ -89,7 +99,9 @@ impl Divergence {
 
     pub fn is_sane(&self) -> bool {
         let losses = [self.first_loss, self.least_loss, self.loss];
-        losses.iter().all(|loss| loss.is_finite()) && (0.0..=MOST_HALVINGS).contains(&self.halvings)
+        losses.iter().all(|loss| loss.is_finite())
+            && (0.0..=f32::MAX).contains(&self.waited)
+            && (0.0..=MOST_HALVINGS).contains(&self.halvings)
     }
 }
 
@@ -133,5 +145,12 @@ mod tests {
         let rate_share =
             |calm: usize| after(&[&[2.0, 3.0][..], &vec![1.0; calm]].concat()).rate_share();
         assert!(rate_share(2) < 0.2 && rate_share(120) == 1.0);
+    }
+
+    #[test]
+    fn a_loss_that_has_risen_for_good_does_not_slow_the_run_for_good() {
+        let after = |high: usize| after(&[&[2.0][..], &vec![3.0; high]].concat());
+        assert!(after(15).diverging().is_some() && after(15).rate_share() < 0.02);
+        assert!(after(25).diverging().is_none() && after(150).rate_share() == 1.0);
     }
 }

@@ -4,8 +4,10 @@ from __future__ import annotations
 
 import math
 import os
+import sys
 import warnings
 from collections.abc import Callable, Iterable, Iterator, Sized
+from contextlib import contextmanager
 from pathlib import Path
 from types import TracebackType
 from typing import Any, Self, TypeVar
@@ -40,12 +42,13 @@ class Optimizer(torch.optim.Optimizer):
         super().__init__(optimizer.param_groups, optimizer.defaults)
         self._rates: list[float] | None = [float(group["lr"]) for group in self.param_groups]
         self._station: Station | _lab.Station
-        if _lab.connection:
-            self._station = _lab.join(_lab.connection, self._model)
-        elif folder := folder or os.environ.get("RELAYWOOD_STATION"):
-            self._station = Station(Path(folder), self._model)
-        else:
-            raise Error("name this station's folder, as `folder=` or in $RELAYWOOD_STATION")
+        with _keeping_denormals():
+            if _lab.connection:
+                self._station = _lab.join(_lab.connection, self._model)
+            elif folder := folder or os.environ.get("RELAYWOOD_STATION"):
+                self._station = Station(Path(folder), self._model)
+            else:
+                raise Error("name this station's folder, as `folder=` or in $RELAYWOOD_STATION")
 
     def step(
         self, closure: Callable[[], Any] | None = None, *, loss: Tensor | float | None = None
@@ -122,3 +125,15 @@ class Optimizer(torch.optim.Optimizer):
         if self._rates and self._rates != [group["lr"] for group in self.param_groups]:
             self._rates = None
             warnings.warn("the run has its own schedule: changes to lr do nothing", stacklevel=4)
+
+
+@contextmanager
+def _keeping_denormals() -> Iterator[None]:
+    """Suspends `torch.set_flush_denormal`. A station's threads would inherit it, and their steps
+    would no longer give the same bits as everyone else's."""
+    was_flushing = sys.float_info.min / 2 == 0
+    torch.set_flush_denormal(False)
+    try:
+        yield
+    finally:
+        torch.set_flush_denormal(was_flushing)

@@ -1,6 +1,7 @@
 """Whatever a model is made of, the stations end with the same one, and it has learnt."""
 
 import subprocess
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -131,6 +132,20 @@ def test_weight_decay_reaches_only_the_groups_that_ask_for_it(start, kind):
     train_together(stations, loss)
     decayed, spared = stations[0][0]
     assert decayed[1] < 0.99 and spared[1] == 1
+
+
+def test_a_station_does_not_inherit_the_flushing_of_denormals(monkeypatch, tmp_path):
+    def is_flushing():
+        return sys.float_info.min / 2 == 0
+
+    model, seen = nn.Linear(2, 2), []
+    monkeypatch.setattr("relaywood._optimizer.Station", lambda *_: seen.append(is_flushing()))
+    can_flush = torch.set_flush_denormal(True)
+    try:
+        relaywood.Optimizer(model, torch.optim.SGD(model.parameters(), lr=0.1), tmp_path)
+        assert seen == [False] and is_flushing() == can_flush
+    finally:
+        torch.set_flush_denormal(False)
 
 
 def test_each_group_moves_at_its_own_rate(start):

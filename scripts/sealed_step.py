@@ -1,7 +1,8 @@
 """The sealed step in NumPy, bit for bit as every station takes it. docs/learning.md explains it.
 
 Everything is f32, except that means are added up in f64. Every sum runs from first to last, so
-nothing here may use `@` or `sum`, which choose their own order.
+nothing here may use `@` or `sum`, which choose their own order. A station also starts a strip afresh if
+its arithmetic overflows. No honest run gets there, and this leaves that out.
 """
 
 import numpy as np
@@ -27,9 +28,11 @@ def times(left, right):
 
 
 def inverse(matrix):
-    """By Gauss-Jordan elimination in place."""
+    """By Gauss-Jordan elimination in place. If rounding has spoilt a pivot, it is the identity."""
     for at in range(len(matrix)):
         pivot, matrix[at, at] = matrix[at, at], 1
+        if pivot < 0.5:
+            return np.eye(len(matrix), dtype=f32)
         scaled, factors = matrix[at] / pivot, matrix[:, at].copy()
         matrix[:, at] = 0
         matrix -= factors[:, None] * scaled

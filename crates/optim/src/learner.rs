@@ -11,6 +11,8 @@ use crate::{Outlook, Recipe, spread};
 
 /// The rounding error is kept in a byte, in this part of a quantisation step.
 const ERROR_UNIT: f32 = 1.0 / 254.0;
+/// Boosted by this much, a strip leaves the others enough of the quantiser's range.
+const SAFE_BOOST: f32 = 16.0;
 /// The logarithms of the smallest and the largest [`Recipe::revision_factor`].
 const LEAST_REVISION: f32 = -2.0;
 const MOST_REVISION: f32 = 1.0;
@@ -141,9 +143,7 @@ impl Learner {
     pub fn flush(&mut self, weight: f32, scale: Scale, cap: f32) -> Vec<i32> {
         let steps = std::mem::take(&mut self.steps).max(1) as f32;
         let mut sum = self.gradient_sum.take();
-        for (strip, boost) in &self.boosts {
-            sum[strip.clone()].iter_mut().for_each(|value| *value *= boost);
-        }
+        self.boost(&mut sum);
         let length = norm(&sum) as f32 / steps;
         if length.is_finite() {
             self.norm += 0.5 * (length - self.norm);
@@ -158,6 +158,21 @@ impl Learner {
             update.iter_mut().for_each(|value| *value = (f64::from(*value) * shrink) as i32);
         }
         update
+    }
+
+    /// Multiplies each strip by its boost. A tensor that has long had no gradient has the largest boost,
+    /// and would drown the rest if it woke. So a large boost applies only as far as a strip is faint.
+    fn boost(&self, sum: &mut [f32]) {
+        let size = |values: &[f32]| (norm(values) / (values.len() as f64).sqrt()) as f32;
+        let has_large = self.boosts.iter().any(|(_, boost)| *boost > SAFE_BOOST);
+        let loudest = if has_large { SAFE_BOOST * size(sum) } else { 0.0 };
+        for (strip, boost) in &self.boosts {
+            let (values, mut boost) = (&mut sum[strip.clone()], *boost);
+            if boost > SAFE_BOOST {
+                boost = boost.min((loudest / size(values)).max(SAFE_BOOST));
+            }
+            values.iter_mut().for_each(|value| *value *= boost);
+        }
     }
 
     /// Turns the sum into integers. What rounding drops goes into the next update.

@@ -65,6 +65,9 @@ impl Outlook<'_> {
             }
             let statistics = &params.statistics[part.statistics.clone()];
             let direction = part.preconditioner.precondition(statistics, &mixed, step);
+            if !direction.length.is_finite() {
+                continue;
+            }
             let aim = part.aim(step, statistics);
             // No round moves a strip further than its length, whatever the sum.
             let most = aim.length * self.heard.len() as f32 / direction.length;

@@ -108,12 +108,14 @@ fn tile(
     [a, b, c, d]
 }
 
-/// Inverts a positive definite matrix of `size` rows, by Gauss-Jordan elimination in place.
+/// Inverts a positive definite matrix of `size` rows, by Gauss-Jordan elimination in place. Returns
+/// the least pivot.
 #[multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
-pub(crate) fn invert(matrix: &mut [f32], size: usize) {
-    let mut scaled = vec![0.0; size];
+pub(crate) fn invert(matrix: &mut [f32], size: usize) -> f32 {
+    let (mut scaled, mut least) = (vec![0.0; size], f32::INFINITY);
     for at in 0..size {
         let pivot = std::mem::replace(&mut matrix[at * size + at], 1.0);
+        least = least.min(pivot);
         scaled.iter_mut().zip(&matrix[at * size..]).for_each(|(out, value)| *out = value / pivot);
         for row in matrix.chunks_exact_mut(size) {
             let factor = std::mem::take(&mut row[at]);
@@ -121,6 +123,7 @@ pub(crate) fn invert(matrix: &mut [f32], size: usize) {
         }
         matrix[at * size..][..size].copy_from_slice(&scaled);
     }
+    least
 }
 
 #[inline(always)]

@@ -21,6 +21,8 @@ const FEWEST_INPUTS: usize = 32;
 const LONG_FRAGMENT: usize = 900_000;
 /// Sums of the squares of gradients up to this size cannot overflow.
 const LARGEST: f32 = 1e12;
+/// An honest step's length is under 1. With this, the look-ahead still cannot overflow.
+const LONGEST_STEP: f32 = 1e6;
 
 /// What is added to the eigenvalues of a preconditioner's statistics, as a share of their mean.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -67,11 +69,11 @@ pub struct Step {
 impl Step {
     /// Whether the step is safe to apply.
     pub fn is_sane(&self) -> bool {
-        let amounts = [self.length, self.rate.value()];
         let shares =
             [self.momentum_share, self.nesterov, self.statistics_share, self.average_share];
         let Damping { inputs, outputs, rows } = self.damping;
-        amounts.iter().all(|amount| amount.is_finite() && *amount >= 0.0)
+        (0.0..=LONGEST_STEP).contains(&self.length)
+            && (0.0..=f32::MAX).contains(&self.rate.value())
             && shares.iter().all(|share| (0.0..=1.0).contains(share))
             && [inputs, outputs, rows].iter().all(|damping| (1e-6..=1e6).contains(damping))
             && self.progress.is_sane()
@@ -115,7 +117,7 @@ impl Part {
         match step.rate {
             Rate::Adam(_) => {
                 let length = longest.min(ADAM_LENGTH * rate);
-                let decay = (length / ADAM_LENGTH * self.group.weight_decay).min(1.0);
+                let decay = length / ADAM_LENGTH * self.group.weight_decay;
                 Aim { length, most_gain: f32::INFINITY, decay }
             }
             Rate::Sgd(_) => {
@@ -234,6 +236,11 @@ impl Params {
         fit.then_some(Self { iterate, average, momentum, statistics, description, parts, last })
     }
 
+    /// Whether two states have the same strips, with the same rates and weight decays.
+    pub fn has_same_strips(&self, other: &Params) -> bool {
+        self.description == other.description
+    }
+
     /// How far apart two states are: their weights or their iterates, whichever is further. It is
     /// NaN if either distance is.
     pub fn distance(&self, other: &Params) -> f32 {
@@ -334,11 +341,12 @@ impl StripState<'_> {
     fn step(self, step: &Step, mut gradient: Vec<f32>, fragment_power: f32) -> f32 {
         let StripState { part, iterate, momentum, statistics, moves } = self;
         let (preconditioner, aim) = (part.preconditioner, part.aim(step, statistics));
+        let had_sane_boost = Preconditioner::has_sane_boost(statistics);
         // The power lags the boost by the statistics' memory, so the boost must move more slowly.
         preconditioner.rebalance(statistics, fragment_power, step.statistics_share / 4.0);
         preconditioner.observe(statistics, &gradient, step.statistics_share);
         blend(momentum, &gradient, step.momentum_share);
-        let pairs = gradient.iter_mut().zip(momentum);
+        let pairs = gradient.iter_mut().zip(&*momentum);
         pairs.for_each(|(gradient, momentum)| {
             *gradient = *momentum + step.nesterov * (*gradient - *momentum)
         });
@@ -347,11 +355,23 @@ impl StripState<'_> {
             preconditioner.refresh(statistics, &nesterov, step, aim);
         }
         let direction = preconditioner.precondition(statistics, &nesterov, step);
+        if !(had_sane_boost
+            && Preconditioner::has_sane_boost(statistics)
+            && direction.length.is_finite())
+        {
+            // Only a faulty leader can bring this about. Kept, it would spoil every later step too.
+            momentum.fill(0.0);
+            statistics
+                .iter_mut()
+                .zip(preconditioner.first_statistics())
+                .for_each(|(s, first)| *s = first);
+            return 0.0;
+        }
         let length = aim.length * preconditioner.liveliness(statistics, &nesterov, step);
         let scale = length / direction.length;
         let pushes = direction.scaled(scale, aim.most_gain);
         for ((weight, moved), push) in iterate.iter_mut().zip(moves).zip(pushes) {
-            let change = push + aim.decay * *weight;
+            let change = push + aim.decay.min(1.0) * *weight;
             (*weight, *moved) = (*weight - change, narrow(change));
         }
         scale

@@ -85,7 +85,11 @@ impl Side {
                     .for_each(|(value, other)| *value *= scale * gain(other));
                 row[at] += 1.0;
             }
-            invert(matrix, width);
+            // No pivot is under 1, unless the covariance is so large that the 1 was rounded away.
+            if invert(matrix, width) < 0.5 {
+                matrix.fill(0.0);
+                matrix.iter_mut().step_by(width + 1).for_each(|value| *value = 1.0);
+            }
         }
     }
 }
@@ -107,7 +111,7 @@ pub(crate) struct Aim {
     pub length: f32,
     /// No direction moves by more than this many times its gradient.
     pub most_gain: f32,
-    /// The share of itself that it loses to weight decay.
+    /// The share of itself that it loses to weight decay. It may be over 1.
     pub decay: f32,
 }
 
@@ -152,6 +156,11 @@ impl Preconditioner {
     /// What origins multiply this strip's gradient by, so that one quantisation step suits all strips.
     pub fn boost(statistics: &[f32]) -> f32 {
         statistics[0]
+    }
+
+    /// Whether the boost is within its limits.
+    pub fn has_sane_boost(statistics: &[f32]) -> bool {
+        (MOST_BOOST.recip()..=MOST_BOOST).contains(&Self::boost(statistics))
     }
 
     /// The recent mean square of the strip's sums, boost included.
@@ -237,7 +246,7 @@ impl Preconditioner {
             multiply(inverse, Matrix::new(&block, self.columns), out, self.columns);
         }
         scale_rows(&mut values, &row_gains);
-        let length = mean_square(&values).max(f32::MIN_POSITIVE).sqrt();
+        let length = mean_square(&values).clamp(f32::MIN_POSITIVE, f32::INFINITY).sqrt();
         Direction { values, row_gains, length }
     }
 
@@ -254,7 +263,7 @@ impl Preconditioner {
 pub(crate) struct Direction {
     values: Vec<f32>,
     row_gains: Vec<f32>,
-    /// Its root mean square.
+    /// Its root mean square, which is not finite if any value is not.
     pub length: f32,
 }
 

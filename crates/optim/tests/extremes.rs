@@ -1,6 +1,9 @@
 //! Odd shapes, and numbers that no honest leader would send.
 
-use relaywood_optim::{Heard, Learner, Optimizer, Outlook, Params, Rate, Recipe, Step, deal};
+use relaywood_optim::{
+    Damping, Group, Heard, Learner, Optimizer, Outlook, Params, Rate, Recipe, Scale, Step, deal,
+    distance,
+};
 
 fn step() -> Step {
     Step {
@@ -78,4 +81,77 @@ fn a_compact_learner_looks_ahead_once_and_then_frees_the_last_move() {
     let mut learner = Learner::compact(32, Recipe::DEFAULT);
     assert!(look(&mut learner, &params, &[])[0] < params.weights()[0]);
     assert_eq!(look(&mut learner, &params, &[]), params.weights());
+}
+
+fn is_finite(params: &Params) -> bool {
+    params.tensors().concat().iter().all(|value| value.is_finite())
+}
+
+#[test]
+fn a_strip_whose_optimiser_state_is_absurd_starts_afresh() {
+    for rate in [Rate::Adam(0.01), Rate::Sgd(0.1)] {
+        let sound = small(rate).stepped(&step(), &[1; 32], 0.1);
+        let places =
+            [1, 3].map(|tensor| (0..sound.tensors()[tensor].len()).map(move |at| (tensor, at)));
+        for (tensor, at) in places.into_iter().flatten() {
+            for (wild, refresh) in [(0.0, true), (-1.0, true), (3e38, true), (-3e38, false)] {
+                let mut tensors = tensors(&sound);
+                tensors[tensor][at] = wild;
+                let mut params = Params::from_tensors(tensors).unwrap();
+                for _ in 0..3 {
+                    let step = params.limited(Step { rate, refresh, ..step() }, 0.01);
+                    let next = params.stepped(&step, &[1; 32], 0.1);
+                    assert!(is_finite(&next) && next.distance(&params) < 0.0101, "{wild} at {at}");
+                    params = next;
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn a_wide_layer_whose_few_live_inputs_are_all_alike_still_moves() {
+    let (len, damping) = (2 * 4096, Damping { inputs: 1e-6, ..Damping::default() });
+    let before = Params::new(&vec![0.0; len], &deal(&[[2, 4096]], 1)[0], &Rate::Adam(0.01).into());
+    let sum: Vec<i32> = (0..len).map(|at| i32::from(at % 4096 < 2)).collect();
+    let after = before.stepped(&Step { damping, ..step() }, &sum, 0.1);
+    assert!(is_finite(&after) && after.weights()[0] < 0.0);
+}
+
+#[test]
+fn no_weight_decay_is_so_strong_that_it_breaks_the_bound() {
+    let groups = vec![Group { rate_share: 1.0, weight_decay: 1e6 }];
+    let before = small(Optimizer { rate: Rate::Adam(0.01), groups });
+    let after = before.stepped(&before.limited(step(), 0.1), &[1; 32], 0.1);
+    assert!((0.05..0.1001).contains(&after.distance(&before)));
+}
+
+#[test]
+fn nothing_that_is_heard_after_a_sane_step_spoils_the_look_ahead() {
+    // With no momentum, a step of any length moves nothing, and so passes the norm bound.
+    for (length, unit) in [(3e38, 1.0), (1e6, 1.0), (0.1, 3e38)] {
+        let (rate, momentum_share) = (Rate::Sgd(3e37), 0.0);
+        let step = Step { length, rate, momentum_share, nesterov: 1.0, ..step() };
+        let params = small(rate).stepped(&step, &[0; 32], 0.1);
+        let mut learner = Learner::new(32, Recipe::DEFAULT);
+        let before = look(&mut learner, &params, &[]);
+        let sum: Vec<i32> = (0..32).map(|at| if at == 0 { 1000 } else { 0 }).collect();
+        let after = look(&mut learner, &params, &[Heard { sum: &sum, unit }; 9]);
+        assert!(!step.is_sane() || distance(&before, &after) <= 1.0, "{length} and {unit}");
+    }
+}
+
+#[test]
+fn a_tensor_that_wakes_after_a_long_sleep_does_not_drown_the_others() {
+    let asleep: Vec<i32> = (0..32).map(|at| i32::from(at < 24)).collect();
+    let mut params = small(Rate::Adam(0.01));
+    (0..200).for_each(|_| params = params.stepped(&step(), &asleep, 0.1));
+    let mut learner = Learner::new(32, Recipe::DEFAULT);
+    look(&mut learner, &params, &[]);
+    let mut update = |woken: f32| {
+        learner.add_gradient(&[[1.0; 24].as_slice(), &[woken; 8]].concat());
+        learner.flush(1.0, Scale { quant_step: 0.01, clip: f32::INFINITY }, f32::INFINITY)
+    };
+    let (loud, faint) = (update(1.0), update(1e-3));
+    assert!(loud[31] < 20 * loud[0] && faint[31] > faint[0] / 2, "{loud:?} {faint:?}");
 }

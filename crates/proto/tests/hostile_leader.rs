@@ -212,6 +212,15 @@ fn a_snapshot_whose_optimiser_state_is_not_finite_is_rejected() {
 }
 
 #[test]
+fn a_snapshot_that_changes_a_tensors_rate_is_rejected() {
+    let pair = Pair::new();
+    let mut tensors: Vec<_> =
+        pair.moved_by(0.0).tensors().into_iter().map(<[f32]>::to_vec).collect();
+    tensors[4][2] = 0.0;
+    assert!(!pair.takes_snapshot(&Params::from_tensors(tensors).unwrap()));
+}
+
+#[test]
 fn a_claim_that_the_last_seals_were_abandoned_does_not_excuse_a_snapshot() {
     for (distance, is_lawful) in [(4.9, true), (1e3, false)] {
         let mut pair = Pair::new();

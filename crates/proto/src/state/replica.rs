@@ -147,6 +147,9 @@ impl Replica {
     ) -> Result<(), Rejection> {
         bound::check_finite(&snapshot.params)?;
         let Some(ours) = self.replaced(id) else { return Ok(()) };
+        if !ours.params.has_same_strips(&snapshot.params) {
+            return Err(Rejection::Malformed("a snapshot with other shapes or rates"));
+        }
         let ancestor = if ours.ancestor.0 == epoch { ours.ancestor.1 } else { Round(0) };
         let steps_to =
             |round: Round| round.0.abs_diff(ancestor.0).div_ceil(self.layout.fragments.into());

@@ -1,7 +1,7 @@
 use super::*;
-use crate::Ledger;
 use crate::relay::sums::{Source, Sums};
 use crate::state::fixtures::{PlainKeys, entry, genesis, open_chain};
+use crate::{Layout, Ledger};
 
 struct Leader {
     sealer: Sealer,
@@ -80,6 +80,16 @@ fn the_stable_round_and_the_horizon_never_go_back() {
     assert!(
         seals[0].horizon >= open_chain().horizon() && seals.is_sorted_by_key(|seal| seal.horizon)
     );
+}
+
+#[test]
+fn however_fast_the_links_a_large_models_rounds_leave_time_for_its_arithmetic() {
+    let mut leader = Leader::new();
+    leader.seal(&[]);
+    assert_eq!(leader.sealer.target_period, MIN_PERIOD);
+    leader.settings.layout = Layout::choose(&[[4096, 4096]], 1e4);
+    leader.seal(&[]);
+    assert!(leader.sealer.target_period > 100 * MS);
 }
 
 #[test]

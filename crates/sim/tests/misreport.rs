@@ -20,7 +20,7 @@ fn uneven(stations: u32, staleness_bound: Option<u32>) -> Scenario {
 }
 
 /// The same, but the last station's parcels never leave. A leaf with many parents forfeits most of its
-/// updates, and the rate makes up for missing updates. This leaves the effect of its reports alone.
+/// updates, and the rate falls when updates are missing. This leaves the effect of its reports alone.
 fn reports_only(stations: u32, staleness_bound: Option<u32>) -> Scenario {
     let (target, calm_at) = (Target::Stations(vec![StationId(stations - 1)]), 100 * SECOND);
     let faults = vec![Fault { at: MS, span: calm_at, target, harm: Harm::Swallow }];

@@ -178,7 +178,7 @@ fn alter(chain: &Chain, message: &mut Message, change: impl Fn(i32) -> i32) {
     checksum.into_iter().for_each(|checksum| *checksum = changed.checksum());
 }
 
-/// Vectors are integers, so they get the bits of a NaN. A seal's rate can be a real one.
+/// Vectors are integers, so they get the bits of a NaN. A step's length can be a real one.
 fn poison(chain: &Chain, message: &mut Message) {
     alter(chain, message, |_| f32::NAN.to_bits() as i32);
     if let Message::Sealed { seal, .. } = message {

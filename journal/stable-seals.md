@@ -71,6 +71,16 @@ A station refused all metadata with fewer of the operator's commands than its ow
 Metadata with fewer commands is now taken if the roster is the same. We did not extend that to other rosters on the word of a
 trusted signer, because one hostile member could then undo the removal of another.
 
+## Two more stalls
+
+- **A doubt that nothing settled** (upheavals 1300190992 and 1300136399). A station that has been shown another history neither serves nor stands
+  for election. Only a new seal ended that, so if the other history was given up in its turn, no member ever stood. The doubt now lapses
+  five seconds after its last evidence. That is safe because a restart has always cleared it.
+- **A leader with a fragment from the future** (upheavals 1300175733 and 1300177574). A station that catches up saves fragments before the metadata.
+  If all other copies were then lost, it could start the council's new log, and lead without a model to seal on. It now leaves that to the others.
+
+The tests of both replay a seed. A schedule of the second written by hand, in 78 timings, did not bring it about.
+
 ## What is left
 
 A member whose term is raised by another's question may be elected in it without asking for itself. That is safe while there is one

@@ -405,3 +405,15 @@ fn a_minority_does_not_hold_to_an_abandoned_command_to_finish() {
     assert_eq!(commands(&world), Some(0));
     finish(world);
 }
+
+/// In this upheaval, a member has saved a fragment and not yet its metadata when the other copies are lost.
+#[test]
+fn a_member_whose_fragment_no_seal_leads_to_leaves_the_lead_to_others() {
+    assert_eq!(World::new(Scenario::draw_upheaval(1_300_177_574)).run().unwrap().waited, 0);
+}
+
+/// In this upheaval, members are shown a later history that is then given up in its turn.
+#[test]
+fn a_member_stands_again_when_the_history_that_it_was_shown_has_gone() {
+    assert_eq!(World::new(Scenario::draw_upheaval(1_300_136_399)).run().unwrap().waited, 0);
+}

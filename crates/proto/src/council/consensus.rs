@@ -173,11 +173,14 @@ impl Consensus {
         if let Some(term) = council.asks_for_promise() {
             self.promise.make(follower.epoch(), term, &mut cx.effects);
         }
+        // A fragment may be on the disk before its metadata. Without the seals between, it cannot be led from.
+        let known = follower.chain().round().max(council.logged_round());
+        let is_in_step = !follower.has_diverged() && follower.replica().newest() <= Some(known);
         let around = Circumstances {
             seats: &members.seats,
             chain: follower.chain(),
             testimony: testimony(follower, &self.promise),
-            reached: follower.reached().filter(|_| !follower.has_diverged()),
+            reached: follower.reached().filter(|_| is_in_step),
             durable: follower.checkpointed(),
             round_trip: members.round_trip,
             relying,

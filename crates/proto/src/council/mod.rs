@@ -162,6 +162,11 @@ impl Council {
         self.log().round_at(self.log().committed().index)
     }
 
+    /// The last round in the log, committed or not.
+    pub fn logged_round(&self) -> Round {
+        self.log().round_at(self.log().last().index)
+    }
+
     pub fn is_voting(&self) -> bool {
         matches!(self.rejoin, Rejoin::Done) && self.log().applied.voters.contains(&self.me)
     }

@@ -174,6 +174,11 @@ impl Replica {
         self.layout.fragment_ids().map(awaited).min().flatten().map(|round| Round(round.0 - 1))
     }
 
+    /// The newest round that any fragment has had.
+    pub fn newest(&self) -> Option<Round> {
+        self.layout.fragment_ids().filter_map(|id| Some(self.get(id)?.round)).max()
+    }
+
     /// The fragments that following the seals will not make current, with the rounds they have reached.
     pub fn behind(&self, chain: &Chain) -> impl Iterator<Item = (FragmentId, Option<Round>)> {
         self.layout.fragment_ids().filter_map(move |id| {

@@ -16,12 +16,26 @@ use crate::config::MAX_BACKLOG;
 use crate::io::context::{Context, Place};
 use crate::timers::SPLIT_PATIENCE;
 use crate::{
-    Chain, Event, Halt, Heartbeat, Link, Message, Rejection, SECOND, Seal, SealedMetadata,
+    Chain, Event, Halt, Heartbeat, Link, Message, Micros, Rejection, SECOND, Seal, SealedMetadata,
     StationId, UpdateId,
 };
 
+/// A sign that the run may have gone on without our last seals.
+#[derive(Clone, Copy)]
+pub(super) struct Divergence {
+    /// When another history was last seen.
+    pub seen_at: Micros,
+    /// When to ask the parent for its metadata next.
+    pub ask_at: Micros,
+}
+
 /// Taking metadata.
 impl Follower {
+    fn suspect_divergence(&mut self, cx: &Context) {
+        let ask_at = self.diverged.map_or(cx.now, |divergence| divergence.ask_at);
+        self.diverged = Some(Divergence { seen_at: cx.now, ask_at });
+    }
+
     /// Whether `seal` is a trusted station's, for our next round, and follows another seal than ours.
     /// If so, either it or our last seals have been abandoned.
     pub(super) fn note_divergence(&mut self, cx: &Context, seal: &Seal) -> bool {
@@ -31,7 +45,7 @@ impl Follower {
                 || self.chain.metadata().certificates.contains_key(&seal.signer))
             && self.chain.check_signature(seal, &*cx.keys).is_ok();
         if diverges {
-            self.diverged.get_or_insert(cx.now);
+            self.suspect_divergence(cx);
         }
         diverges
     }
@@ -147,7 +161,7 @@ impl Follower {
                 self.turn_down_history(cx, peer);
                 return Ok(Some(Change::Outranked(peer)));
             }
-            self.diverged.get_or_insert(cx.now);
+            self.suspect_divergence(cx);
             return Ok(None);
         }
         let ours = &self.chain.metadata().ledger;

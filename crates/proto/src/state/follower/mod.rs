@@ -10,11 +10,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use relaywood_optim::Params;
 
+use self::history::Divergence;
 use crate::io::context::{Context, Place};
 use crate::state::flips::flipped_params;
 use crate::state::replay::{Failure, Proposal, Replay, Replayed, Route};
 use crate::state::replica::{Fragment, Replica, Sealed};
 use crate::state::storage::{Saved, Storage};
+use crate::timers::SPLIT_PATIENCE;
 use crate::{
     Amendment, Chain, Corruption, Digest, Entry, Event, Flip, FragmentId, Genesis, Halt, Link,
     Message, Micros, Packed, Rejection, Remainder, Round, SECOND, Seal, StationId, Ticket, Vector,
@@ -69,8 +71,8 @@ pub(crate) struct Follower {
     chain: Chain,
     replica: Replica,
     storage: Storage,
-    /// While the seals that come do not follow ours: when to ask for the metadata next.
-    diverged: Option<Micros>,
+    /// While the seals that come do not follow ours.
+    diverged: Option<Divergence>,
     /// When the chain last moved.
     applied_at: Micros,
     /// When the chain or a fragment last moved.
@@ -367,6 +369,8 @@ impl Follower {
 
     /// Asks the parent for what is missing, and saves what is due.
     pub fn advance(&mut self, cx: &mut Context, place: Place, has_seat: bool) {
+        // The other history may have been given up in its turn, and then nothing would settle the matter.
+        self.diverged.take_if(|divergence| cx.is_due(divergence.seen_at + SPLIT_PATIENCE));
         if let Some((parent, edge)) = place.parent {
             self.asked.retain(|id| self.replica.current(&self.chain, *id).is_none());
             for (fragment, have) in self.replica.behind(&self.chain) {
@@ -375,8 +379,8 @@ impl Follower {
                 }
             }
             // A station that has diverged asks for its parent's metadata until that settles the matter.
-            if self.diverged.is_some_and(|at| cx.is_due(at)) {
-                self.diverged = Some(cx.now + SECOND);
+            if let Some(divergence) = self.diverged.as_mut().filter(|one| cx.is_due(one.ask_at)) {
+                divergence.ask_at = cx.now + SECOND;
                 cx.effects.send(Link::Out(parent), Message::WantMetadata);
             }
         }

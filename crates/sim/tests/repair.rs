@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use relaywood_proto::{Event, MS, Micros, SECOND, StationId, Trust};
+use relaywood_proto::{Event, MS, Micros, MoveReason, SECOND, StationId, Trust};
 use relaywood_sim::{Fault, Happening, Harm, Loss, Scenario, Target, World};
 
 const FAULT_AT: Micros = 10 * SECOND;
@@ -157,6 +157,23 @@ fn a_station_whose_parent_has_repaired_the_branch_stays_where_it_is() {
         }
     });
     world.run_until(FAULT_AT + 3 * SECOND).unwrap();
+}
+
+/// A fallback's answer may arrive among the seals that end a stall, and show a lead that is gone at once.
+#[test]
+fn a_parent_is_not_thought_slow_for_the_seals_that_it_has_just_caught_up_on() {
+    for seed in 1..=8 {
+        let mut world = World::new(Scenario { seed, calm_at: CALM_AT, ..Scenario::quiet(32, 12) });
+        let (target, harm) = (Target::Leader, Harm::Swallow);
+        world.run_until(FAULT_AT - MS).unwrap();
+        world.inject(Fault { at: FAULT_AT, span: CALM_AT, target, harm }).unwrap();
+        world.watch(move |_, station, what| {
+            if let Happening::Event(Event::Parent { reason, .. }) = what {
+                assert_ne!(*reason, MoveReason::Slow, "{station}, seed {seed}");
+            }
+        });
+        world.run_until(FAULT_AT + 3 * SECOND).unwrap();
+    }
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use super::choosing::{CandidateStatus, ParentStatus, Past};
 use super::{Candidate, Parent, Situation, Trouble, Uplink};
 use crate::config::CLEAR_LEAD;
-use crate::timers::{LEAF_STAYS, URGENT_SEARCH};
+use crate::timers::{LEAF_STAYS, PING_INTERVAL, URGENT_SEARCH};
 use crate::tree::links::{Answer, Links};
 use crate::{MS, Micros, MoveReason, SECOND};
 
@@ -56,10 +56,11 @@ impl Uplink {
             && !heartbeat.path.contains(&self.me)
             && !links.is_silent(now, station);
         // Whatever hit the parent may have hit this station too, so an answer from before will not do.
-        // And after a stall, an old lead is no sign that a parent which has recovered is slow.
+        // And after a stall, an old lead is no sign that a parent which has recovered is slow. Nor is one
+        // from just afterwards, when the seals that we missed were still arriving.
         let is_news = match self.searching_since {
             Some(since) => answer.at >= since,
-            None => Some(answer.at) > self.stalled_at,
+            None => self.stalled_at.is_none_or(|at| answer.at > at + PING_INTERVAL),
         };
         let is_parent = self.parent.is_some_and(|parent| parent.station == station);
         (is_fit && is_news && !is_parent).then(|| CandidateStatus {

@@ -199,8 +199,11 @@ impl Preconditioner {
         statistics[1..=self.rows].iter().map(gain).collect()
     }
 
-    /// Works the inverses out again.
+    /// Works the inverses out again. A vector has none.
     pub fn refresh(self, statistics: &mut [f32], momentum: &[f32], step: &Step, aim: Aim) {
+        if self.inputs.len == 0 {
+            return;
+        }
         let (power, gains) = (self.power(statistics), self.row_gains(statistics, step));
         let scaled: Vec<f32> = (statistics[1..].iter().zip(&gains))
             .map(|(moment, gain)| moment * gain * gain)

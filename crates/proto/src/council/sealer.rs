@@ -362,8 +362,8 @@ impl Sealer {
         // A round cannot be cut short, so one wild report of delays must not make a very long one.
         let for_delays =
             for_learning.max(for_window).max(for_bound).min(self.schedule.period * 3 / 2);
-        // On fast links it is a large model's arithmetic that the stations could not keep up with.
-        let for_work = settings.layout.busy_time() / 2;
+        // On fast links it is the arithmetic that the stations could not keep up with.
+        let for_work = settings.layout.work_time() / 2;
         let chosen = for_delays.max(for_links).max(for_work).max(MIN_PERIOD);
         // If pings queue all over the tree, the relays are short of time, and have more with fewer rounds.
         let for_relays = 4 * desk.summary.queueing.min(SECOND);

@@ -77,11 +77,15 @@ impl Layout {
         self.parameters >= LARGE_MODEL
     }
 
+    /// How long one round's arithmetic takes on a slow core.
+    pub(crate) fn work_time(&self) -> Micros {
+        (self.parameters / self.fragments as usize / WORKED_PER_US) as Micros
+    }
+
     /// How long one round's arithmetic may keep a healthy station from answering. A large model's
     /// sweep is so long that allowing for this costs nothing, and a missed round costs a sweep.
     pub(crate) fn busy_time(&self) -> Micros {
-        let each = self.parameters / self.fragments as usize;
-        if self.is_large() { (each / WORKED_PER_US) as Micros } else { 0 }
+        if self.is_large() { self.work_time() } else { 0 }
     }
 
     /// Every fragment.

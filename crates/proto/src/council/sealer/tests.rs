@@ -83,11 +83,11 @@ fn the_stable_round_and_the_horizon_never_go_back() {
 }
 
 #[test]
-fn however_fast_the_links_a_large_models_rounds_leave_time_for_its_arithmetic() {
+fn however_fast_the_links_a_round_leaves_time_for_its_arithmetic() {
     let mut leader = Leader::new();
     leader.seal(&[]);
     assert_eq!(leader.sealer.target_period, MIN_PERIOD);
-    leader.settings.layout = Layout::choose(&[[4096, 4096]], 1e4);
+    leader.settings.layout = Layout::choose(&[[2048, 2048]], 1e4);
     leader.seal(&[]);
     assert!(leader.sealer.target_period > 100 * MS);
 }

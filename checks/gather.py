@@ -73,7 +73,7 @@ class Gatherer:
             elif event == "offered":
                 story[event].append([fields["round"], *_manifest(fields), fields["checksum"]])
             elif event == "settled":
-                story[event].append([fields[key] for key in ("id", "round", "verdict", "age")])
+                story[event].append([at_s, *(fields[k] for k in ("id", "round", "verdict", "age"))])
             elif event == "stepped":
                 story[event].append(fields["moved"])
             else:

@@ -5,7 +5,7 @@ from __future__ import annotations
 import json
 import math
 import random
-from dataclasses import asdict, dataclass
+from dataclasses import asdict, dataclass, field
 from pathlib import Path
 
 #: Faults in which a machine's stations do not run.
@@ -79,6 +79,8 @@ class Fault:
     skew_s: float = 0.0
     #: Whether it was meant to hit the leader.
     aimed: bool = False
+    #: The stations, by number, that came back from it with an old or empty `state` folder.
+    old_disks: list[int] = field(default_factory=list)
 
     def __post_init__(self) -> None:
         if self.kind not in KINDS:

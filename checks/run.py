@@ -11,6 +11,8 @@ from functools import cached_property
 from pathlib import Path
 from typing import NamedTuple
 
+import numpy as np
+
 from .plan import Fault, Plan
 
 
@@ -85,8 +87,8 @@ class Run:
         for story in self.stories if fault.skew_s else []:
             if self.machine_of(story["number"]) not in fault.machines:
                 continue
-            notes = [note for life in story["lives"] for note in life["notes"]]
-            timed = [(story[key], 0) for key in ("metadata", "leading", "parent")]
+            notes = [note for life in story["lives"] for note in life["notes"] + life["diary"]]
+            timed = [(story[key], 0) for key in ("metadata", "leading", "parent", "settled")]
             for lines, at in [*timed, (notes, 0), (story["accepted"], 1)]:
                 for line in lines:
                     if abs(line[at] - fault.skew_s - fault.begin_s) < abs(fault.skew_s) / 2:
@@ -100,6 +102,11 @@ class Run:
         machine = self.machine_of(station)
         return [f for f in self.faults if f.kind in kinds and machine in f.machines]
 
+    def disk_losses(self, station: int) -> list[Fault]:
+        """The faults that took away the station's log of its own updates."""
+        rollbacks = [fault for fault in self.faults if station in fault.old_disks]
+        return self.faults_on(station, {"replace"}) + rollbacks
+
     @cached_property
     def updates(self) -> dict[str, Update]:
         updates = {}
@@ -112,7 +119,31 @@ class Run:
 
     @cached_property
     def seals(self) -> dict[int, dict]:
-        return {line["round"]: line for line in sorted(self.lines, key=lambda s: s["round"])}
+        """The seals that the run kept, by round."""
+        kept = (line for line in self.lines if not self.is_abandoned(line))
+        return {line["round"]: line for line in sorted(kept, key=lambda s: s["round"])}
+
+    @cached_property
+    def _first_round_of_term(self) -> dict[int, int]:
+        latest_first = sorted(self.lines, key=lambda line: -line["round"])
+        return {line["term"]: line["round"] for line in latest_first}
+
+    def is_abandoned(self, seal: dict) -> bool:
+        """Whether a later term sealed this round, or an earlier one."""
+        firsts = self._first_round_of_term.items()
+        return any(term > seal["term"] and first <= seal["round"] for term, first in firsts)
+
+    @cached_property
+    def arrivals(self) -> np.ndarray:
+        """For each station and round, when the station first had that round or a later one."""
+        times = np.full((len(self.stories), max(self.seals) + 1), np.inf)
+        rounds = [None if self.is_abandoned(line) else line["round"] for line in self.lines]
+        for row, story in zip(times, self.stories, strict=True):
+            for at_s, event, value in story["metadata"]:
+                number = rounds[value] if event == "applied" else value
+                if number is not None and number < len(row):
+                    row[number] = min(row[number], at_s)
+        return np.minimum.accumulate(times[:, ::-1], axis=1)[:, ::-1]
 
     @cached_property
     def verdicts(self) -> dict[str, Verdict]:

@@ -2,13 +2,17 @@
 
 from __future__ import annotations
 
+from bisect import bisect_left
 from collections import Counter, defaultdict
+from itertools import accumulate
 
 from .run import Finding, Run, Update, manifest
 
 RECEIPTS = {"applied": "full", "down-weighted": "down_weighted", "refused": "refused"}
 #: A fault takes effect within this long of the time that is given for it.
 ONSET_S = 1.0
+#: What one event makes a station say is all written within this long.
+SAME_MOMENT_S = 0.05
 
 
 def exactly_once(run: Run) -> Finding:
@@ -40,7 +44,7 @@ def _went_with_disk(run: Run, update: Update) -> bool:
 
     How many seconds it may have waited is for the check of delivery to say.
     """
-    for fault in run.faults_on(update.station, {"replace"}) if update.at_s else []:
+    for fault in run.disk_losses(update.station) if update.at_s else []:
         metadata = run.stories[update.station]["metadata"]
         passed = sum(
             e == "applied" and update.at_s < at_s < fault.begin_s for at_s, e, _ in metadata
@@ -53,20 +57,26 @@ def _went_with_disk(run: Run, update: Update) -> bool:
 def same_everywhere(run: Run) -> Finding:
     """All stations carry out the same seals, in order, each on the state of the one before."""
     found, last, jumps = Finding(), max(run.seals, default=0), 0
-    for number, count in Counter(line["round"] for line in run.lines).items():
+    is_abandoned = [run.is_abandoned(line) for line in run.lines]
+    # A round may be told again only if the council lost its disks, and then only in a later term.
+    may_abandon = any(fault.old_disks for fault in run.faults)
+    found.require(may_abandon or not any(is_abandoned), "seals were abandoned, with no old disks")
+    for (number, _), count in Counter((s["round"], s["term"]) for s in run.lines).items():
         found.require(count == 1, f"round {number} is told in {count} ways")
     found.require(list(run.seals) == list(range(1, last + 1)), "nobody recorded some rounds")
     for story in run.stories:
-        who, head = f"station {story['number']}", 0
+        who, head, is_astray = f"station {story['number']}", 0, False
         for _, event, value in story["metadata"]:
             if event == "applied":
                 before, head = head, run.lines[value]["round"]
                 found.require(head == before + 1, f"{who} applied round {head} after {before}")
+                found.require(is_abandoned[value] or not is_astray, f"{who} kept an abandoned seal")
+                is_astray = is_abandoned[value]
             else:
                 jumps += event == "restored"
-                head = value or 0
+                head, is_astray = value or 0, False
         found.require(head >= _closing_round(run), f"{who} ended at round {head} of {last}")
-    found.figures = {"rounds": last, "restores": jumps}
+    found.figures = {"rounds": last, "restores": jumps, "abandoned_seals": sum(is_abandoned)}
     return found
 
 
@@ -83,11 +93,10 @@ def receipts(run: Run) -> Finding:
     """What each client was told is what the seals say, and it was told of everything."""
     found, told = Finding(), Counter()
     for story in run.stories:
-        news = list(run.diary(story, "receipt"))
-        for name, state, _, _ in news:
+        for name, state, _, _ in run.diary(story, "receipt"):
             told[state] += 1
             found.require(name in run.updates, f"a trainer was told of {name}, unlike its record")
-        for name, number, kind, age in story["settled"] + _as_settled(news):
+        for _, name, number, kind, age in _verdicts_told(story):
             truth = run.verdicts.get(name)
             agrees = truth and (kind is None or truth == (number, kind, age))
             found.require(agrees, f"the origin of {name} was told {number, kind, age}, not {truth}")
@@ -107,8 +116,35 @@ def receipts(run: Run) -> Finding:
     return found
 
 
-def _as_settled(news: list[list]) -> list[list]:
-    return [[n, r, RECEIPTS.get(state), age] for n, state, r, age in news if state != "accepted"]
+def _verdicts_told(story: dict) -> list[list]:
+    """The station's `settled` lines, and its trainer's receipts in the same form."""
+    news = (e for life in story["lives"] for e in life["diary"] if e[1] == "receipt")
+    return story["settled"] + [
+        [at_s, name, number, RECEIPTS.get(state), age]
+        for at_s, _, name, state, number, age in news
+        if state != "accepted"
+    ]
+
+
+def receipts_are_final(run: Run) -> Finding:
+    """No verdict is told before its station has heard that the seal is stable, and no stable seal
+    is abandoned. That the verdict is the one which the run kept is for `receipts` to say."""
+    found, waits_s = Finding(), []
+    for seal in filter(run.is_abandoned, run.lines):
+        stable = max(line["stable"] for line in run.lines if line["term"] <= seal["term"])
+        found.require(seal["round"] > stable, f"round {seal['round']} was stable, and abandoned")
+    rounds = list(run.seals)
+    stable = list(accumulate((seal["stable"] for seal in run.seals.values()), max))
+    for story, arrivals in zip(run.stories, run.arrivals, strict=True):
+        for at_s, name, *_ in _verdicts_told(story):
+            if verdict := run.verdicts.get(name):
+                at = bisect_left(stable, verdict.round)
+                is_stable = at < len(rounds) and arrivals[rounds[at]] <= at_s + SAME_MOMENT_S
+                found.require(is_stable, f"{name} had its receipt before its seal was stable")
+                waits_s.append(round(at_s - arrivals[verdict.round], 2))
+    waits_s.sort()
+    found.figures = {"told": len(waits_s), "median_wait_s": waits_s and waits_s[len(waits_s) // 2]}
+    return found
 
 
 def sums(run: Run) -> Finding:
@@ -161,6 +197,29 @@ def staleness(run: Run) -> Finding:
                 found.breaches.append(f"{name} was {age} sweeps old, and got {verdict}")
             oldest[verdict.kind] = max(oldest[verdict.kind], age)
     found.figures = {"oldest_in_sweeps": dict(oldest)}
+    return found
+
+
+def backlogs(run: Run) -> Finding:
+    """A backlog that sets an update's age is no more work than its origin had time for.
+
+    That work began after the last update that the origin logged before it had the update's base.
+    Two steps and a second are allowed for work that was under way then.
+    """
+    found, plan, deciding = Finding(), run.plan, 0
+    fragments = 1 + max(seal["fragment"] for seal in run.seals.values())
+    sweep_s = fragments * min(seal["period_us"] for seal in run.seals.values()) / 1e6
+    for story, station, arrivals in zip(run.stories, plan.stations, run.arrivals, strict=True):
+        logged_s = [story["metadata"][0][0], *sorted(update[1] for update in story["accepted"])]
+        for name, at_s, base, *_ in story["accepted"]:
+            backlog, verdict = run.updates[name].backlog, run.verdicts.get(name)
+            if verdict and backlog > (verdict.round - base) // fragments:
+                since_s = logged_s[max(0, bisect_left(logged_s, min(arrivals[base], at_s)) - 1)]
+                most = (at_s - since_s + 2 / station.steps_per_s + 1) / sweep_s
+                breach = f"{name} claims a backlog of {backlog}, and had time for {most:.0f}"
+                found.require(backlog <= most, breach)
+                deciding += 1
+    found.figures = {"ages_set_by_a_backlog": deciding}
     return found
 
 
@@ -295,8 +354,10 @@ CHECKS = [
     exactly_once,
     same_everywhere,
     receipts,
+    receipts_are_final,
     sums,
     staleness,
+    backlogs,
     refusals_visible,
     metadata_kept,
     norm_bound,

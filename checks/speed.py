@@ -18,17 +18,6 @@ LEAST_SEALED = 0.8
 CUT_OFF_WAIT_S, SHORT_BACKLOG = 2.0, 200
 
 
-def _arrivals(run: Run) -> np.ndarray:
-    """For each station and round, when the station first had that round or a later one."""
-    times = np.full((len(run.stories), max(run.seals) + 1), np.inf)
-    for row, story in zip(times, run.stories, strict=True):
-        for at_s, event, value in story["metadata"]:
-            number = run.lines[value]["round"] if event == "applied" else value
-            if number is not None and number < len(row):
-                row[number] = min(row[number], at_s)
-    return np.minimum.accumulate(times[:, ::-1], axis=1)[:, ::-1]
-
-
 def _recovered_s(run: Run, fault: Fault) -> float:
     """After a spell away, the docs allow as long again for catching up, and one repair."""
     return fault.end_s + fault.length_s + run.plan.repair_s
@@ -46,7 +35,7 @@ def delivery(run: Run) -> Finding:
 
     The figures leave out origins and stations that were away or catching up.
     """
-    found, plan, arrivals = Finding(), run.plan, _arrivals(run)
+    found, plan, arrivals = Finding(), run.plan, run.arrivals
     names = [name for name, u in run.updates.items() if u.at_s and name in run.verdicts]
     accepted = np.array([run.updates[name].at_s for name in names])
     origins = np.array([run.machine_of(run.updates[name].station) for name in names])
@@ -94,7 +83,7 @@ def losses_are_recent(run: Run) -> Finding:
     found, window_s = Finding(), run.plan.delivery_s + run.plan.repair_s
     for name in run.updates.keys() - run.verdicts.keys():
         update = run.updates[name]
-        faults = run.faults_on(update.station, {"replace"}) if update.at_s else []
+        faults = run.disk_losses(update.station) if update.at_s else []
         is_recent = any(-ONSET_S < fault.begin_s - update.at_s < window_s for fault in faults)
         found.require(is_recent, f"{name} was overdue, and was never sealed")
     return found
@@ -108,7 +97,7 @@ def _limit_s(run: Run, edges: np.ndarray, start: np.ndarray, end) -> np.ndarray:
 
 def repair(run: Run) -> Finding:
     """No station goes long without a seal, unless it is away or catching up."""
-    found, arrivals = Finding(), _arrivals(run)
+    found, arrivals = Finding(), run.arrivals
     longest_s = 0.0
     for station, times in enumerate(arrivals[:, 1:]):
         begins, ends = times[:-1], times[1:]
@@ -187,7 +176,7 @@ def sealed_pace(run: Run) -> Finding:
 
     A trainer never waits, so its steps cannot show that. Each fault gets one repair first.
     """
-    found, first_had_s = Finding(), _arrivals(run).min(axis=0)
+    found, first_had_s = Finding(), run.arrivals.min(axis=0)
     sealed = [
         (run.updates[name].station, first_had_s[verdict.round])
         for name, verdict in run.verdicts.items()
@@ -280,7 +269,7 @@ def faults_bit(run: Run) -> Finding:
 
     A slow disk leaves no sure mark.
     """
-    found, arrivals = Finding(), _arrivals(run)
+    found, arrivals = Finding(), run.arrivals
     for fault in run.faults:
         found.require(not fault.aimed or _hit(run, fault)["leader"], f"{fault.name} missed its aim")
         for machine in fault.machines:

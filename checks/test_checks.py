@@ -120,6 +120,48 @@ def the_metrics_count_more_than_the_record(run):
     run.stories[0]["lives"][0]["notes"].append([0, "metrics", 0, 10**6, 0, 0])
 
 
+def abandon_from(run: Run, number: int) -> None:
+    """Has a later term seal again every round from this one on."""
+    later = [line for line in run.lines if line["round"] >= number]
+    run.lines += [line | {"term": line["term"] + 1000, "full": []} for line in later]
+
+
+@caught_by(safety.same_everywhere, "with no old disks")
+def a_seal_is_abandoned_for_no_reason(run):
+    abandon_from(run, max(line["round"] for line in run.lines))
+
+
+@caught_by(safety.same_everywhere, "station 0 kept an abandoned seal")
+def a_station_builds_on_an_abandoned_seal(run):
+    last = run.stories[0]["metadata"][-1]
+    abandon_from(run, run.lines[last[2]]["round"] - 1)
+    kept = max(range(len(run.lines)), key=lambda at: run.lines[at]["term"])
+    last[2] = kept
+
+
+@caught_by(safety.receipts, "was told")
+def a_receipt_is_undone(run):
+    abandon_from(run, busy_seal(run)["round"])
+
+
+@caught_by(safety.receipts_are_final, "was stable, and abandoned")
+def a_stable_seal_is_abandoned(run):
+    abandon_from(run, max(line["stable"] for line in run.lines))
+
+
+@caught_by(safety.receipts_are_final, "before its seal was stable")
+def a_receipt_comes_with_the_seal(run):
+    seal = busy_seal(run)
+    lines = run.stories[-1]["metadata"]
+    at_s = next(at_s for at_s, event, at in lines if event == "applied" and run.lines[at] is seal)
+    trainer_diary(run).append([at_s, "receipt", seal["full"][-1], "applied", seal["round"], None])
+
+
+@caught_by(safety.backlogs, "claims a backlog")
+def a_backlog_is_made_up(run):
+    run.stories[0]["accepted"][20][5] = 10**5
+
+
 @caught_by(safety.sums, "wrong sum")
 def a_sum_is_not_what_was_offered(run):
     busy_seal(run)["checksum"] ^= 1

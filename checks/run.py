@@ -146,6 +146,13 @@ class Run:
         return np.minimum.accumulate(times[:, ::-1], axis=1)[:, ::-1]
 
     @cached_property
+    def training_end_s(self) -> float:
+        """When the seals said that the time was up, but no sooner than the plan allows."""
+        first_had_s, duration_s = self.arrivals.min(axis=0), self.plan.duration_s
+        over = [n for n, seal in self.seals.items() if seal["elapsed_ms"] >= 1000 * duration_s]
+        return max(first_had_s[over].min(initial=np.inf), first_had_s[1] + duration_s)
+
+    @cached_property
     def verdicts(self) -> dict[str, Verdict]:
         return dict(pair for seal in self.seals.values() for pair in manifest(seal))
 

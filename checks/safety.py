@@ -135,11 +135,15 @@ def receipts_are_final(run: Run) -> Finding:
         found.require(seal["round"] > stable, f"round {seal['round']} was stable, and abandoned")
     rounds = list(run.seals)
     stable = list(accumulate((seal["stable"] for seal in run.seals.values()), max))
+    first_had_s = run.arrivals.min(axis=0)
     for story, arrivals in zip(run.stories, run.arrivals, strict=True):
+        cuts_s = [fault.begin_s for fault in run.faults_on(story["number"], {"power", "replace"})]
         for at_s, name, *_ in _verdicts_told(story):
             if verdict := run.verdicts.get(name):
+                # The power may go before the station's last seals are copied, so others' stand in.
+                heard_s = first_had_s if any(abs(at_s - s) < ONSET_S for s in cuts_s) else arrivals
                 at = bisect_left(stable, verdict.round)
-                is_stable = at < len(rounds) and arrivals[rounds[at]] <= at_s + SAME_MOMENT_S
+                is_stable = at < len(rounds) and heard_s[rounds[at]] <= at_s + SAME_MOMENT_S
                 found.require(is_stable, f"{name} had its receipt before its seal was stable")
                 waits_s.append(round(at_s - arrivals[verdict.round], 2))
     waits_s.sort()
@@ -269,7 +273,7 @@ def metadata_kept(run: Run) -> Finding:
             shown |= {(life["incarnation"], k) for k in {*range(life["last_sequence"] + 1)} - gaps}
         found.require(shown == sealed[account["station"]], f"{account['name']} has other gaps")
     for story in run.stories:
-        wiped_s = max((f.end_s for f in run.faults_on(story["number"], {"replace"})), default=0)
+        wiped_s = max((fault.end_s for fault in run.disk_losses(story["number"])), default=0)
         for name in story["unrecorded"]:
             is_wiped = wiped_s and (run.updates[name].at_s or 0) < wiped_s
             found.require(is_wiped, f"{name} is missing from its origin's own record")

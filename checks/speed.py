@@ -155,11 +155,12 @@ def pace(run: Run) -> Finding:
     found = Finding()
     for fault in run.faults:
         shares, running = {}, _spared(run, fault, STOPPED)
+        end_s = min(fault.end_s, run.training_end_s)
         for group, is_target in (("bystanders", False), ("targets", True)):
             members = [s for s in running if (run.machine_of(s) in fault.machines) == is_target]
             steps = due = 0
             for station in members:
-                for samples in _metrics(run.stories[station], fault.begin_s, fault.end_s):
+                for samples in _metrics(run.stories[station], fault.begin_s, end_s):
                     steps += samples[-1][2] - samples[0][2]
                     due += (samples[-1][0] - samples[0][0]) * run.plan.stations[station].steps_per_s
             if members:
@@ -204,12 +205,13 @@ def acceptance(run: Run) -> Finding:
     found, plan, longest_s = Finding(), run.plan, 0.0
     accepted = [sorted(update[1] for update in story["accepted"]) for story in run.stories]
     begin_s = max(story["metadata"][0][0] for story in run.stories if story["metadata"])
-    end_s = max(times[-1] for times in accepted if times)
+    # A station that is cut off has not heard that training is over, and works on.
+    end_s = min(max(times[-1] for times in accepted if times), run.training_end_s)
     # A wild trainer's steps are rightly left out.
     for station in (station for station in plan.stations if not station.wild):
         who, times = f"station {station.number}", accepted[station.number]
         faults = run.faults_on(station.number, AWAY | BAD_DISK)
-        for before, after in pairwise([begin_s, *(t for t in times if t > begin_s), end_s]):
+        for before, after in pairwise([begin_s, *(t for t in times if begin_s < t < end_s), end_s]):
             if any(f.begin_s < after and before < _recovered_s(run, f) for f in faults):
                 continue
             wait_s = after - before - 1 / station.steps_per_s

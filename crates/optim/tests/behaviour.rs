@@ -105,7 +105,7 @@ fn learner() -> Learner {
 
 #[test]
 fn gradients_of_any_sharpness_are_followed_to_the_minimum_despite_delay() {
-    for (rate, sharpness) in RATES.into_iter().flat_map(|r| [0.3, 1.0, 1e2, 1e4].map(|s| (r, s))) {
+    for (rate, sharpness) in RATES.into_iter().flat_map(|r| [0.1, 1.0, 1e2, 1e4].map(|s| (r, s))) {
         let mut run = Run::new(rate);
         run.train(1e-4 * sharpness, |_, weight| sharpness * weight);
         let left = distance(run.params.weights(), &[0.0; LEN]);

@@ -70,6 +70,21 @@ Both passes held every check.
     nothing from round 1,468 to 1,475. That fits a [tied](sponsors.md) leaf waiting out the open rounds, whose wait
     grows with their length. That it was tied was not confirmed.
 
+### With stable seals and the preconditioned step
+
+Everything above is of older code. These are from `d944a05`, `2433a6a` and two shorter passes.
+
+15. **Not fixed: one read moved by 13.2 in what `status()` called one round**, 4 s after the long cut healed. The read before
+    it spanned 480 rounds and moved nothing. So the jump is a snapshot's, as in finding 9. By our reading, the reported round moves when the
+    snapshot lands, but a trainer gets no weights until the fragment has had the later sums too.
+16. **Two stations said that they were well on a full disk.** Each had one write refused as the disk filled. The retry
+    succeeded, they accepted updates for 3 s more, and they said that they were unwell from the next refusal on.
+17. **A power cut took up to 50 s of a record's lines**, where the docs said "the last few". The outbox normally covers for that. It
+    showed only at the voters whose outboxes were taken away too. The docs were corrected.
+18. **Sealed steps are longer than they were:** up to 1.42 of the 1.5 allowed, against 0.54. Accuracy is 0.3 to 0.8 points lower than
+    on `40d6382`, and still above the baseline.
+19. Losing all seven voters' disks in a blackout abandoned no seal. So real processes have not yet shown the checker one.
+
 ## Changes to the checker
 
 - Before the first large run: delivery counts from when the last station first started. It had blamed
@@ -95,6 +110,15 @@ Both passes held every check.
   fails it with 2.7 s. Both passes had 1.04 s. More updates are logged in the long cut, and so more are refused:
   15,300 to 15,400, against 13,200.
 
+- For stable seals, `receipts_are_final` and `backlogs` were added, and the checker learnt of old disks and abandoned seals.
+  The first short pass then failed five checks. Four were changed, and the same evidence was judged again. Nobody else has reviewed these changes yet.
+  - `receipts_are_final` objected to 44 receipts from the last 0.1 s before a power cut, which had also stopped the copying of the
+    record. Within a second of a power cut it now asks whether *any* station had the seal. The pass on `d944a05` had 13 such objections, which this also removed.
+  - `metadata_kept` missed 1,000 lines at the seven voters (finding 17). An old disk now excuses that, as a destroyed one did.
+  - `pace` and `acceptance` expected steps after training had ended, because the stations that were cut off went on.
+    They now stop at the planned end. The pass on `d944a05` keeps both with or without this.
+  - `faults_bit` found no down-weighted update. It was left alone, and the second short pass has one more cut.
+
 The seed, the workload and the limits were never changed. The first schedule's exact times had not been kept,
 so the second was rebuilt from its faults and their lengths. It adds a slow disk under the leader, aims
 four faults at the leader, and makes the leader's power cut silent. One start of the first was abandoned
@@ -116,3 +140,7 @@ The history of the simulator, the audit and `scenarios/` was read for anything l
 | The suite's seeds fell from 600 to 400, and the council tests' storm from 40 s to 20 s | Both were for time, and both were restored |
 | A lone founder's disk was never rolled back (`8770720`) | It hid a real fork. Narrowed in `215e4f8`, and documented as a limit |
 | Python's test of a kill ends by `finish`, and not by the clock | As strict. The hang behind it got its own test |
+| The 83 pinned seeds gave way to [directed tests](pinned-seeds.md) | All 83 still passed just after the new optimiser came, so no failure was hidden. The new tests catch more, but some old fixes now have no test |
+| The optimiser's test of sharpness began at 0.3, not 0.1 | It passes at 0.1, which was restored |
+| Its two tests of participation have looser limits | They describe a weaker brake, and are not as strict: a quarter of the stations may now travel 25% as far, not 1% |
+| A sum's whole effect through momentum is no longer held to the norm bound | Weaker. We ran twins for 500 rounds of noise, with no feedback, and gave one a single sum of ten times the size. With a bound of 0.01, which slowed every step, they drew 8 bounds apart under SGD and 16 under Adam. With 0.3 it was 2.3 and 3.5, and with 3 it was 0.2 and 0.4 |

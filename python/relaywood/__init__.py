@@ -3,8 +3,9 @@
     optimizer = relaywood.Optimizer(model, torch.optim.AdamW(model.parameters()), "station/")
     for x, y in optimizer.repeat(loader):
         optimizer.zero_grad()
-        loss_fn(model(x), y).backward()
-        optimizer.step()
+        loss = loss_fn(model(x), y)
+        loss.backward()
+        optimizer.step(loss=loss)
     optimizer.finish()
 
 `docs/python.md` is the guide.

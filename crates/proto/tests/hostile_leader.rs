@@ -235,3 +235,20 @@ fn a_claim_that_the_last_seals_were_abandoned_does_not_excuse_a_snapshot() {
         assert_eq!(pair.weights().is_some(), is_lawful, "{distance}");
     }
 }
+
+#[test]
+fn a_seal_that_was_in_flight_on_an_old_edge_is_ignored() {
+    let mut pair = Pair::new();
+    let old_edge = EdgeId(pair.edge.0.wrapping_sub(1));
+    let (round, rejected) = (pair.leaf().chain().round(), pair.rejected);
+    let (seal, _) = pair.forge(1, &pair.moved_by(0.0));
+
+    // What it leaves out was reckoned against the old edge's parcels, so it must not even be judged.
+    let remainder = Remainder::Whole(Packed::default());
+    let (sent_at, stale) = (pair.now, seal.clone());
+    pair.tell_leaf(Message::Sealed { edge: old_edge, sent_at, seal: stale, remainder });
+    assert_eq!((pair.leaf().chain().round(), pair.rejected), (round, rejected));
+
+    pair.send_seal(seal);
+    assert_ne!((pair.leaf().chain().round(), pair.rejected), (round, rejected));
+}

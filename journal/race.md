@@ -3,12 +3,25 @@
 ![Accuracy against time](../docs/race.svg)
 
 ```sh
-relaywood lab race scenarios/race.toml --set seed=21     # and again with --no-faults
+relaywood lab race scenarios/race.toml --set seed=61
 ```
 
 The question is how soon real stations' models come within a point of the baseline and stay there.
 [lab.md](../docs/lab.md#the-race) describes the rival. `race.toml` is harrowgate's 640 stations at their
 own speed, with their churn.
+
+## With the present optimiser
+
+`--set seed=61`, at `15b4755`, on 12 cores. Seed 61 shared them with another run. Every check held in all six real runs.
+
+| seconds to the mark (ratio) | Relaywood | synchronous, real | its best virtual run, at the real pace | the same, free network | plain SGD, free network |
+| --- | --- | --- | --- | --- | --- |
+| seed 61 | 45.9 | 99.8 (**2.18**) | 95.4 (2.08) | 89.7 (1.96) | 479 (10.4) |
+| seed 62 | 36.5 | 118.6 (**3.25**) | 95.7 (2.62) | 89.9 (2.46) | 553 (15.1) |
+| seed 63 | 42.7 | 97.9 (**2.29**) | 85.5 (2.00) | 79.9 (1.87) | 506 (11.8) |
+
+**The target of 2.5 is missed on two seeds of three.** We are about as quick as before, and the rival is a third quicker, since
+[the new optimiser](optimiser.md) gains most from gradients that are not stale. The plot is of seed 63. The rest of this page is about the first optimiser.
 
 ## Results
 

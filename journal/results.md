@@ -4,11 +4,35 @@
 relaywood lab run scenarios/NAME.toml --set seed=N --out DIR
 ```
 
-These are all the full runs that were made on the last few commits. In every one the audit held, the models were
-identical, and no update was lost or duplicated. Only `harrowgate` and `deep` wrote to a real disk; the rest kept
-their files in memory. Most shared a 32-core machine with other work, so their times are worse than an idle one's.
+## With the preconditioned step
 
-## On the present protocol, `40d6382`
+The old code (`e263ffb`) and the new (`f316681`) ran in turn on an idle 32-core machine, with files in memory. Both scenarios were
+shortened: `harrowgate` by `--set duration_s=130 --set baseline.steps=360`, and `deep` to 110 s and 270 steps, with its faults at
+10, 25, 50 and 75 s. Cells give old → new. The second baseline is the new optimiser, run synchronously.
+
+| scenario, seed | accuracy | baselines | pass mark, s | delivery p99, ms | in faults, ms | longest repair, ms | a station's processor, s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| harrowgate 61 | 76.89 → 76.63 | 74.94, 76.95 | 22.3 → 18.6 | 333 → 607 | 434 → 612 | 292 → 324 | 1.4 → 2.3 |
+| harrowgate 62 | 75.65 → 75.15 | 73.26, 75.61 | 21.2 → 16.3 | 396 → 600 | 430 → 600 | 317 → 290 | 1.6 → 2.3 |
+| harrowgate 63 | 79.57 → 78.75 | 76.87, 79.21 | 18.8 → 16.5 | 313 → 611 | 346 → 611 | 275 → 287 | 1.3 → 2.2 |
+| deep 63 | 78.14 → 78.23 | 74.81, 78.67 | 22.3 → 15.1 | 771 → 1,544 | 956 → 1,915 | 533 → 807 | 1.1 → 1.8 |
+
+The mark comes 12 to 32% sooner, and **the slowest deliveries take longer**. The median rose by only 6 to 9%. We have not found the
+cause; much else changed between the two commits. The new `deep` failed `bystanders` during its slow link, at 93% where 96% was needed.
+
+These ran in full on a busy machine, with seed 61, and every check held:
+
+| scenario | accuracy | baselines | pass mark, s | delivery p99, ms | in faults, ms | longest repair, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| outages (`15b4755`) | 75.79 | 74.09, 75.80 | 49 | 529 | 782 | 551 |
+| hostile (`15b4755`) | 75.06 | 73.31, 75.83 | 21 | 521 | 756 | 875 |
+| lag (an earlier form of the step) | 75.52 | 72.94, 75.03 | 108 | 5,612 | | |
+| starved (the same) | 76.90 | 76.17, 76.83 | 39 | 369 | | |
+
+## With the first optimiser, on `40d6382`
+
+From here on, the audit held in every run, the models were identical, and no update was lost or duplicated. Only `harrowgate` and
+`deep` wrote to a real disk. Most shared a 32-core machine with other work, so their times are worse than an idle one's.
 
 `harrowgate` and `deep` each had 22 cores to themselves, while other work ran on the rest. The smaller ones shared those
 cores, and `soak` had four.

@@ -68,6 +68,13 @@ The first two feed back: memorising lowers the loss, which speeds up the memoris
 On the GPT, looking ahead 0.4, 0.7 and 1.2 of the delay gave 38.0, 43.2 and 44.7. Two, four and eight of Adam's steps in
 a delay gave 44.4, 43.2 and 33.5.
 
+## The guard froze a run that a backlog had thrown off
+
+A test of `relaywood recover` ended at 67%. A second's backlog, all taken at one spot, had arrived within three rounds and thrown the loss
+from 0.3 to 1.5. Left alone, a run came back in about 12 delays. But in four runs of twelve the guard cut the rate to about 1/64 just then, and
+the model stayed where it had landed. Now the rate falls with the square of any participation over 1.5, and the guard stops at an eighth.
+The results in [suite.md](suite.md), [race.md](race.md) and [results.md](results.md) are from before this change.
+
 ## What is still wrong
 
 - `protein` wants shorter steps than `chess`, and nothing in the run tells us so. On `protein`, half the ceiling gives

@@ -10,7 +10,8 @@ const OVER_THE_START: f32 = 0.15;
 /// While it is, the rate halves in this many delays. Afterwards it doubles in this many.
 const HALVING: f32 = 2.0;
 const DOUBLING: f32 = 200.0;
-const MOST_HALVINGS: f32 = 6.0;
+/// Any slower, and a model that one bad spell has thrown off would stay where it landed.
+const MOST_HALVINGS: f32 = 3.0;
 /// A loss that stays too high for this many delays is taken as a new start. The rate was not the
 /// cause: the data has become harder, say, or the loss has gained a term.
 const PATIENCE: f32 = 200.0;
@@ -150,7 +151,7 @@ mod tests {
     #[test]
     fn a_loss_that_has_risen_for_good_does_not_slow_the_run_for_good() {
         let after = |high: usize| after(&[&[2.0][..], &vec![3.0; high]].concat());
-        assert!(after(15).diverging().is_some() && after(15).rate_share() < 0.02);
+        assert!(after(15).diverging().is_some() && after(15).rate_share() == 0.125);
         assert!(after(25).diverging().is_none() && after(150).rate_share() == 1.0);
     }
 }

@@ -19,6 +19,8 @@ const PATIENCE: [f32; 2] = [20.0, 1000.0];
 const REFRESHES: f32 = 10.0;
 /// However few stations take part, the run keeps this share of its pace.
 const SLOWEST_PACE: f32 = 0.02;
+/// Over this participation, a backlog is arriving. Its gradients are of one spot, and would overshoot.
+const FLOOD: f32 = 1.5;
 /// Participation is averaged over a delay, and at least this many sweeps: slow links deliver in lumps.
 const PARTICIPATION_SWEEPS: f32 = 8.0;
 /// What a sum of many stations is held to, as a variance in quantisation steps. That takes 5.4 bits.
@@ -140,7 +142,8 @@ impl Progress {
         let faded = self.usual_participation * (1.0 - 1.0 / (delay * patience));
         self.usual_participation = faded.max(self.participation.min(1.0));
         let full = (recipe.full_participation * self.usual_participation).max(f32::MIN_POSITIVE);
-        (self.participation / full).clamp(SLOWEST_PACE, 1.0)
+        let flooded = (FLOOD / self.participation).powi(2);
+        (self.participation / full).min(flooded).clamp(SLOWEST_PACE, 1.0)
     }
 
     pub(crate) fn is_sane(&self) -> bool {

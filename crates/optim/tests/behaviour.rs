@@ -217,6 +217,18 @@ fn the_model_waits_for_silent_stations_but_not_for_ever() {
 }
 
 #[test]
+fn a_backlog_that_arrives_at_once_does_not_hurry_the_model() {
+    let travelled = |rounds_worth: &dyn Fn(u32) -> u32| {
+        let mut run = Run::new(Rate::Sgd(1e-3));
+        let mut seal = |n: u32| run.seal(&[n as i32; LEN], 0.01, n * STATIONS);
+        let moves: Vec<f32> = (0..200).map(|round| seal(rounds_worth(round))).collect();
+        moves[140..150].iter().sum::<f32>()
+    };
+    let flood = |round| if round == 140 { 40 } else { u32::from(!(100..140).contains(&round)) };
+    assert!(travelled(&flood) < travelled(&|_| 1));
+}
+
+#[test]
 fn the_first_few_stations_do_not_set_off_on_their_own() {
     let travelled = |updates| {
         let mut run = Run::new(Rate::Adam(0.1));

@@ -4,7 +4,11 @@ A checker that passes proves little until it has been seen to fail. `crates/sim/
 one rule out of a copy of the protocol (`crates/sim/rules.toml` has the patches), and stops at the first
 objection: from 200 seeds, from the directed tests, or from more seeds of both families.
 
-**All 39 removals are caught**, on the protocol of 40d6382 (`crates/sim/remove_rules.py --seeds 7000`).
+**At `d944a05`, 94 of 96 removals are caught.** Nothing notices the loss of "Two voters wait for a third that may have joined them", or of
+"A partly trusted station's updates count only so far towards participation". Each needs a directed test, or is not needed.
+The rest of this page is older.
+
+All 39 removals were caught on the protocol of 40d6382 (`crates/sim/remove_rules.py --seeds 7000`).
 
 | rule removed | caught by | what is seen |
 | --- | --- | --- |

@@ -75,7 +75,8 @@ The peak was 256,216 in the first quarter of an hour, and never 3% above that. T
 gauge, by luck. The soak now judges the two files together, with the same limit. With the writing-over removed, its short form fails:
 277,249 bytes grow to 1,281,105.
 
-**No whole day with the log of seals has been recorded yet.** One now takes over 28 minutes of processor.
+A whole day at `5709303` (`relaywood-sim soak`: 8 stations, 218,114 rounds, 96 faults) took 32 minutes of processor, and **nothing grew**.
+The log of seals held 159,640 bytes early and 158,617 late, and the metadata 30,480 and 30,990.
 
 ## One fragment took every turn
 

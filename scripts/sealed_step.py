@@ -49,7 +49,7 @@ class Side:
     """The covariance of a strip's rows or of its columns, in blocks, and their damped inverses."""
 
     def __init__(self, length, other, is_sparing):
-        length = length if min(length, other) > 1 else 0
+        length = length if length > 1 else 0
         widest = other // 8 if is_sparing else max(64, 4 * other)
         widest = min(max(min(widest, 2**22 // max(length, 1)), 1), 256)
         even = -(-length // max(-(-length // widest), 1))
@@ -77,7 +77,7 @@ class Strip:
         self.iterate = self.weights = weights
         self.momentum, self.moments = np.zeros_like(weights), np.zeros(rows, f32)
         self.inputs = Side(columns, rows, is_sparing)
-        self.outputs = Side(rows, columns, is_sparing)
+        self.outputs = Side(rows if columns > 1 else 0, columns, is_sparing)
         self.boost = f32(1)
 
     def power(self):

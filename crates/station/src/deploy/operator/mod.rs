@@ -3,6 +3,7 @@
 //! The operator's machine takes no part in training. It contacts stations only when a command is given.
 
 mod founding;
+mod proofs;
 mod recovery;
 mod requests;
 
@@ -136,13 +137,14 @@ impl Operator {
     /// A station's metadata, if it gives any that the genesis vouches for.
     fn fetch_metadata(&self, station: StationId) -> Result<Option<SealedMetadata>> {
         let reply = self.ask(vec![station], Request::Metadata)?.pop();
+        Ok(reply.and_then(|(_, reply)| reply.ok()?.metadata).filter(|one| self.is_genuine(one)))
+    }
+
+    fn is_genuine(&self, sealed_metadata: &SealedMetadata) -> bool {
         let founding = Invitation { sealed_metadata: None, ..self.invitation.clone() }.metadata();
-        let is_genuine = |sealed_metadata: &SealedMetadata| {
-            [&self.metadata(), &founding]
-                .iter()
-                .any(|known| sealed_metadata.check(known, &self.identity).is_ok())
-        };
-        Ok(reply.and_then(|(_, reply)| reply.ok()?.metadata).filter(is_genuine))
+        [&self.metadata(), &founding]
+            .iter()
+            .any(|known| sealed_metadata.check(known, &self.identity).is_ok())
     }
 
     /// Keeps a station's metadata, and says whether it has every command that we know of. Metadata of a

@@ -40,6 +40,7 @@ impl Operator {
         let roster = self.metadata().commanded_roster();
         let listening = roster.iter().filter(|(_, station)| station.address.is_some());
         let replies = self.ask(listening.map(|(id, _)| id).collect(), Request::Status)?;
+        let replies = self.proven(&roster, replies)?;
         let newest = answered(&replies).map(|(_, reply)| progress(reply)).max();
         let fit = |(id, reply): &(StationId, &Reply)| {
             let in_epoch = newest.is_some_and(|(epoch, _)| reply.epoch == epoch);

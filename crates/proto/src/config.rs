@@ -51,7 +51,9 @@ pub(crate) const BOUND_LEEWAY: f32 = 0.99;
 /// The spans that a partly trusted station's account in the ledger may have at first.
 pub(crate) const LEAF_SPANS: u64 = 256;
 /// It earns one more in this much training time.
-pub(crate) const MS_PER_LEAF_SPAN: u64 = 600_000;
+pub(crate) const MS_PER_LEAF_SPAN: u64 = 3_600_000;
+/// It earns no more than this, so that a station that has fallen behind knows how long the metadata can be.
+pub(crate) const MAX_LEAF_SPANS: u64 = 512;
 /// The most files being written at once, so that a large model is never copied whole.
 pub(crate) const CHECKPOINTS_IN_FLIGHT: usize = 3;
 /// A model is cut into enough fragments for each to have at most about this many parameters.

@@ -6,7 +6,7 @@ use common::{LEAF, LEN, ROUND_MS, SPONSOR, genesis, start_node};
 use relaywood_optim::Sample;
 use relaywood_proto::{
     Condition, EdgeId, Entry, Event, Incarnation, Lane, Link, MS, Message, Micros, Node, Output,
-    Parcel, Ping, Round, RoundParams, UpdateId, Vector, Verdict,
+    Parcel, Ping, Report, Round, RoundParams, SECOND, UpdateId, Vector, Verdict,
 };
 
 const EDGE: EdgeId = EdgeId(1);
@@ -19,6 +19,8 @@ struct Bench {
     rejected: usize,
     heartbeats: usize,
     hang_ups: usize,
+    /// The delay that the leaf claims.
+    longest_wait: Micros,
 }
 
 fn id(incarnation: u32, sequence: u32) -> UpdateId {
@@ -28,8 +30,15 @@ fn id(incarnation: u32, sequence: u32) -> UpdateId {
 impl Bench {
     fn new() -> Bench {
         let node = start_node(genesis(), SPONSOR);
-        let mut bench =
-            Bench { node, now: 0, sealed: vec![], rejected: 0, heartbeats: 0, hang_ups: 0 };
+        let mut bench = Bench {
+            node,
+            now: 0,
+            sealed: vec![],
+            rejected: 0,
+            heartbeats: 0,
+            hang_ups: 0,
+            longest_wait: 0,
+        };
         bench.connect();
         bench.wait(50);
         bench.connect();
@@ -68,7 +77,8 @@ impl Bench {
     }
 
     fn ping(&mut self) {
-        self.say(Message::Ping(Ping { sent_at: self.now, as_child: Some((EDGE, Box::default())) }));
+        let report = Box::new(Report { longest_wait: self.longest_wait, ..Report::default() });
+        self.say(Message::Ping(Ping { sent_at: self.now, as_child: Some((EDGE, report)) }));
     }
 
     fn wait(&mut self, rounds: u32) {
@@ -89,16 +99,20 @@ impl Bench {
     /// Offers a vector of about this norm, in quantisation steps, and lets a round pass.
     fn offer(&mut self, id: UpdateId, norm_steps: f64) {
         let sum = Vector(vec![(norm_steps / (LEN as f64).sqrt()) as i32; LEN]);
+        self.send(self.next_round().0, &[id], sum);
+        self.wait(1);
+    }
+
+    fn send(&mut self, round: Round, ids: &[UpdateId], sum: Vector) {
         self.say(Message::Parcel(Parcel {
             edge: EDGE,
             sent_at: self.now,
-            round: self.next_round().0,
-            round_params: Some(self.next_round().1),
-            manifest: [Entry { id, verdict: Verdict::Full }].into(),
+            round,
+            round_params: self.node.chain().round_params(round),
+            manifest: ids.iter().map(|&id| Entry { id, verdict: Verdict::Full }).collect(),
             checksum: sum.checksum(),
             sum: sum.pack(),
         }));
-        self.wait(1);
     }
 
     fn is_quarantined(&self) -> bool {
@@ -157,6 +171,25 @@ fn a_leaf_cannot_bloat_the_ledger_but_can_always_close_its_gaps() {
     bench.offer(id(0, 1), 10.0);
     bench.wait(3);
     assert_eq!(bench.sealed.last(), Some(&id(0, 1)));
+}
+
+#[test]
+fn a_leaf_cannot_bloat_the_ledger_through_rounds_that_are_still_open() {
+    for (each, least) in [(64, 256), (4, 330)] {
+        let mut bench = Bench::new();
+        // The longest delay that is believed of a leaf keeps some forty rounds open.
+        bench.longest_wait = 3 * SECOND;
+        (0..255).for_each(|count| bench.offer(id(count, 0), 10.0));
+        bench.wait(3);
+        let chain = bench.node.chain().clone();
+        for round in chain.round().0 + 2..=chain.horizon().0 {
+            let ids: Vec<_> = (0..each).map(|at| id(round as u32 + 1000, 2 * at)).collect();
+            bench.send(Round(round), &ids, Vector::zeros(LEN));
+        }
+        bench.wait(60);
+        let spans = bench.node.chain().metadata().ledger.account(LEAF).unwrap().spans.len();
+        assert!((least..400).contains(&spans), "{spans} spans from offers of {each}");
+    }
 }
 
 #[test]

@@ -160,7 +160,7 @@ impl Guard {
         let sum = parcels::unpack(chain, parcel)?;
         parcels::check_sum(chain, &sum, &round_params)?;
 
-        let has_room = |at: usize| chain.has_room_for(manifest[at].id, &manifest[..at]);
+        let has_room = |at: usize| chain.has_room_for(round, manifest[at].id, &manifest[..at]);
         // After a restart we have forgotten which of a leaf's updates we took, as it has its offers.
         let may_take = is_trusted || has_passed_fence && (0..manifest.len()).all(has_room);
         if !may_take || chain.is_quarantined(child) || self.rate_limiter.accuses(cx.now, child) {

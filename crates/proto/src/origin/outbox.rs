@@ -238,7 +238,7 @@ impl Outbox {
         // Fragments take turns in the sequence, so each update that goes early leaves a gap in the ledger.
         let most = if layout.fragments > 1 { MAX_WEIGHTED } else { MAX_OFFERED };
         for (update, state) in ready.take(most) {
-            if !chain.has_room_for(update.id, &manifest) {
+            if !chain.has_room_for(round, update.id, &manifest) {
                 continue;
             }
             let verdict = round_params.verdict(update.age(layout, round));

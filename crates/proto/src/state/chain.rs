@@ -6,11 +6,11 @@ use std::sync::Arc;
 use relaywood_optim::Progress;
 use serde::{Deserialize, Serialize};
 
-use crate::config::{LEAF_SPANS, MS_PER_LEAF_SPAN};
+use crate::config::{LEAF_SPANS, MAX_LEAF_SPANS, MAX_WINDOW, MS_PER_LEAF_SPAN};
 use crate::{
     AdminState, Amendment, Certificate, Certificates, Change, Corruption, Digest, Entry, Genesis,
     Keys, Layout, Ledger, Rejection, Roster, Round, RoundParams, Seal, SealedMetadata, Settings,
-    Sponsors, StationId, UpdateId,
+    Span, Sponsors, StationId, UpdateId,
 };
 
 /// Where a fragment stands.
@@ -216,19 +216,33 @@ impl Chain {
         self.metadata.quarantined.contains(&station)
     }
 
-    /// Whether the ledger has room for `id`, in an offer that has the `earlier` entries too.
+    /// Whether the ledger has room for `id`, in an offer to `round` that has the `earlier` entries too.
     ///
     /// Each gap and each incarnation takes a span for ever, so a partly trusted station gets only so
-    /// many. Beyond that it can still offer its oldest updates, which close gaps.
-    pub(crate) fn has_room_for(&self, id: UpdateId, earlier: &[Entry]) -> bool {
-        let Some(account) = self.metadata.ledger.account(id.origin) else { return true };
-        let follows = |sequence| {
-            let before = UpdateId { sequence, ..id };
-            self.metadata.ledger.contains(before) || earlier.iter().any(|entry| entry.id == before)
+    /// many. Beyond that it can still offer its oldest updates, which close gaps. Nobody knows what it
+    /// has offered to the rounds before `round`, so the more of those are open, the fewer it may add.
+    pub(crate) fn has_room_for(&self, round: Round, id: UpdateId, earlier: &[Entry]) -> bool {
+        let ledger = &self.metadata.ledger;
+        let opens_span = |id: UpdateId| {
+            let before = id.sequence.checked_sub(1).map(|sequence| UpdateId { sequence, ..id });
+            !before.is_some_and(|before| {
+                ledger.contains(before) || earlier.iter().any(|entry| entry.id == before)
+            })
         };
-        (account.spans.len() as u64) < LEAF_SPANS + self.elapsed_ms() / MS_PER_LEAF_SPAN
-            || self.roster().is_trusted(id.origin)
-            || id.sequence.checked_sub(1).is_some_and(follows)
+        if self.roster().is_trusted(id.origin) || !opens_span(id) {
+            return true;
+        }
+        let spans = ledger.account(id.origin).map_or(0, |account| account.spans.len() as u64);
+        let opened = earlier.iter().filter(|entry| opens_span(entry.id)).count() as u64;
+        spans < MAX_LEAF_SPANS.min(LEAF_SPANS + self.elapsed_ms() / MS_PER_LEAF_SPAN)
+            && opened < MAX_WINDOW / round.since(self.round()).max(1)
+    }
+
+    /// The most bytes that the partly trusted stations can add to the metadata, whatever they offer.
+    pub(crate) fn most_leaf_bytes(&self) -> usize {
+        let in_open_rounds: u64 = (1..=MAX_WINDOW).map(|ahead| MAX_WINDOW / ahead).sum();
+        let leaves = self.roster().iter().filter(|(id, _)| !self.roster().is_trusted(*id));
+        leaves.count() * (MAX_LEAF_SPANS + in_open_rounds) as usize * Span::MAX_BYTES
     }
 
     /// Checks that `seal` is by the station that it names, and gives its digest. An old seal's signer may

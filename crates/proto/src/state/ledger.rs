@@ -15,6 +15,11 @@ pub struct Span {
     pub last: u32,
 }
 
+impl Span {
+    /// The most that one takes on the wire: three numbers of up to five bytes.
+    pub(crate) const MAX_BYTES: usize = 15;
+}
+
 /// What has been sealed from one origin.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Account {

@@ -26,7 +26,10 @@ impl Decoder {
     pub fn new(chain: &Chain, link: Link) -> Decoder {
         let (layout, stations) = (chain.layout(), chain.roster().0.len());
         let (max_len, max_structure_len) = match chain.roster().is_trusted(link.peer()) {
-            true => (Message::max_len(layout, stations), (1 << 20) + 2048 * stations),
+            true => {
+                let spans = chain.most_leaf_bytes();
+                (Message::max_len(layout, stations) + spans, (1 << 20) + 2048 * stations + spans)
+            }
             // A station that has been demoted may still have to hand over its metadata.
             false => (Message::max_leaf_len(layout), (1 << 16) + 512 * stations),
         };

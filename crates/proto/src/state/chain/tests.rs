@@ -1,5 +1,9 @@
 use super::*;
-use crate::state::fixtures::{PlainKeys, ROUND_PARAMS, entry, follow, next_seal, open_chain};
+use crate::config::MAX_OFFERED;
+use crate::state::fixtures::{
+    PlainKeys, ROUND_PARAMS, chain_at, entry, follow, next_seal, open_chain,
+};
+use crate::{Decoder, EdgeId, Incarnation, Link, Message, Station, Trust, Verdict};
 
 #[test]
 fn only_the_councils_signed_seal_for_the_next_round_is_taken() {
@@ -50,4 +54,53 @@ fn metadata_must_match_its_seal_when_it_arrives_and_for_as_long_as_it_is_held() 
     assert_eq!(chain.verify(), Ok(()));
     chain.flip_bit(0).unwrap();
     assert_eq!(chain.verify(), Err(Corruption::Metadata));
+}
+
+#[test]
+fn the_longest_metadata_that_leaves_can_bring_about_still_decodes() {
+    const LEAVES: u32 = 200;
+    let with_leaves = |metadata: &mut Metadata| {
+        let leaf = Station { trust: Trust::Partial, ..metadata.roster.0[0].clone() };
+        Arc::make_mut(&mut metadata.roster).0.extend(vec![leaf; LEAVES as usize]);
+    };
+    let behind = chain_at(Round(9), Round(5), with_leaves);
+    let mut chain = follow(&behind, &[], |seal| seal.elapsed_ms = u64::MAX / 2);
+
+    // One leaf fills its account but for one span, and then every round that could be open.
+    let mut ids = (0..).map(|count| UpdateId {
+        origin: StationId(1),
+        incarnation: Incarnation(u32::MAX - count),
+        sequence: u32::MAX,
+    });
+    let mut fill = |chain: &Chain, ahead: u64, most: usize| {
+        let mut offer = Vec::new();
+        for id in ids.by_ref().take(most) {
+            if chain.has_room_for(chain.round() + ahead, id, &offer) {
+                offer.push(Entry { id, verdict: Verdict::Full });
+            }
+        }
+        offer
+    };
+    let mut taken = Vec::new();
+    while let [entry] = fill(&chain, 1, 1)[..] {
+        taken.push(entry);
+        chain.metadata.ledger.record(Round(10), entry);
+    }
+    chain.metadata.ledger = Ledger::default();
+    taken.pop();
+    taken.iter().for_each(|entry| chain.metadata.ledger.record(Round(10), *entry));
+    taken.extend((1..=MAX_WINDOW).flat_map(|ahead| fill(&chain, ahead, MAX_OFFERED)));
+    assert!(taken.len() > 1000);
+
+    for origin in (1..=LEAVES).map(StationId).skip(1) {
+        for entry in &taken {
+            let id = UpdateId { origin, ..entry.id };
+            chain.metadata.ledger.record(Round(10), Entry { id, ..*entry });
+        }
+    }
+    let (seal, metadata) = (chain.head().unwrap().clone(), Box::new(chain.metadata));
+    let bytes = Message::Metadata { edge: EdgeId(1), seal, metadata }.encode();
+    let decoder = Decoder::new(&behind, Link::Out(StationId(0)));
+    assert!(bytes.len() <= decoder.max_len());
+    assert_eq!(decoder.decode(&bytes).err(), None);
 }

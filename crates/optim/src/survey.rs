@@ -3,6 +3,9 @@
 //! A plain quantile is not enough against a liar. Among few stations, or far out in a tail, the next
 //! value may be many times the last. So each quantile is regularised towards that of the trusted
 //! stations: every 1% by which it departs from theirs takes the word of one more partly trusted station.
+//!
+//! That alone would tune a run with few trusted stations for just those. But a step time also shows in
+//! how often a station's updates are sealed, and so far as that bears it out, it is believed.
 
 use std::convert::identity;
 
@@ -10,6 +13,8 @@ use serde::{Deserialize, Serialize};
 
 /// The most by which one partly trusted station can multiply or divide any quantile.
 const INFLUENCE: f32 = 1.01;
+/// A station can really be as slow as it likes, so what was sealed is read without this many of them.
+const DOUBTED_RANKS: usize = 2;
 
 /// One station's measurements. Zero means not known yet.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -32,6 +37,8 @@ struct Column {
     trusted: Vec<f32>,
     /// Everyone's, each with its rank from 1.
     all: Vec<(f32, i32)>,
+    /// The least and the most that everyone's can be, each in order. They are empty if nothing shows that.
+    proven: [Vec<f32>; 2],
 }
 
 /// The rank, from 1, of a quantile among `count` values.
@@ -48,7 +55,7 @@ impl Column {
             values
         };
         let all = sorted(&[trusted, others]).into_iter().zip(1..).collect();
-        Self { trusted: sorted(&[trusted]), all }
+        Self { trusted: sorted(&[trusted]), all, proven: Default::default() }
     }
 
     /// The mean of `map` over five evenly spread quantiles, which the outer tenths cannot move.
@@ -56,9 +63,19 @@ impl Column {
         [0.11, 0.3, 0.5, 0.7, 0.89].map(|at| map(self.quantile(at))).iter().sum::<f32>() / 5.0
     }
 
+    fn quantile(&self, quantile: f32) -> f32 {
+        let (reported, [least, most]) = (self.reported(quantile), &self.proven);
+        if least.is_empty() || reported == 0.0 {
+            return reported;
+        }
+        let at = rank(quantile, least.len()) - 1;
+        let floor = at.checked_sub(DOUBTED_RANKS).map_or(0.0, |at| least[at]);
+        reported.max(floor).min(most.get(at + DOUBTED_RANKS).copied().unwrap_or(f32::MAX))
+    }
+
     /// The least `x` for which the values up to `x`, plus one for each factor of [`INFLUENCE`] by which
     /// `x` is above the trusted stations' quantile, reach the quantile's rank. Zero if they gave none.
-    fn quantile(&self, quantile: f32) -> f32 {
+    fn reported(&self, quantile: f32) -> f32 {
         if self.trusted.is_empty() {
             return 0.0;
         }
@@ -98,6 +115,19 @@ impl Survey {
             loss: column(|sample| sample.loss),
             rows: column(|sample| sample.rows),
         }
+    }
+
+    /// Takes each partly trusted station's step time to lie between what it says, and the time from one
+    /// of its sealed updates to the next, if that is known.
+    pub fn with_gaps(mut self, said_and_seen: impl Iterator<Item = (f32, Option<f32>)>) -> Self {
+        let (mut least, mut most) = (self.step_s.trusted.clone(), self.step_s.trusted.clone());
+        for (said, seen) in said_and_seen.filter(|(said, _)| said.is_finite() && *said > 0.0) {
+            least.push(seen.map_or(0.0, |seen| seen.min(said)));
+            most.push(seen.map_or(f32::MAX, |seen| seen.max(said)));
+        }
+        self.step_s.proven = [least, most];
+        self.step_s.proven.iter_mut().for_each(|times| times.sort_unstable_by(f32::total_cmp));
+        self
     }
 
     /// A quantile, from 0 to 1, of the stations' commit latencies.
@@ -163,6 +193,25 @@ mod tests {
                 assert!(read[5] / read[0] < 1.0101, "{trusted} and {others} at {at}: {read:?}");
             }
         }
+    }
+
+    #[test]
+    fn a_few_partly_trusted_stations_are_believed_as_far_as_their_updates_bear_them_out() {
+        let median = |trusted, said, seen| {
+            let survey = Survey::new(&steps([trusted; 3]), &steps([said; 21]));
+            survey.with_gaps([(said, seen); 21].into_iter()).step_s(0.5)
+        };
+        assert_eq!(median(0.25, 3.0, Some(3.1)), 3.0);
+        assert_eq!(median(3.0, 0.25, Some(0.3)), 0.3);
+        // Those that only say that they are slow, and those that were cut off for a while.
+        assert!(median(0.25, 1e6, None) < 0.3 && median(0.25, 1e6, Some(0.25)) < 0.3);
+        assert_eq!(median(0.25, 0.25, Some(60.0)), 0.25);
+    }
+
+    #[test]
+    fn two_that_are_slow_on_purpose_still_move_no_quantile_by_more_than_a_hundredth_each() {
+        let survey = Survey::new(&steps([1.0]), &steps([1e3; 2]));
+        assert!(survey.with_gaps([(1e3, Some(1e3)); 2].into_iter()).step_s(1.0) < 1.0202);
     }
 
     #[test]

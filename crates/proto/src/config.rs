@@ -90,6 +90,8 @@ pub(crate) const SCRUB_BYTES: usize = 1 << 20;
 pub(crate) const MAX_ENTRIES: usize = 1 << 14;
 /// The partly trusted stations may together count for this many times their expected share.
 pub(crate) const PARTICIPATION_HEADROOM: f32 = 1.25;
+/// The weight of the latest gap between a station's sealed updates, in their running mean.
+pub(crate) const GAP_BLEND: f32 = 0.25;
 /// The share of any member's link that everyone's rows may take, since it may lead.
 pub(crate) const ROWS_LINK_SHARE: f32 = 0.01;
 /// How many witnesses a member asks while there may still be a leader, and at the very start of a run.

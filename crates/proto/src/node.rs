@@ -561,7 +561,7 @@ impl Node {
     fn on_change(&mut self, change: Option<Change>) {
         let Some(change) = change else { return };
         let place = self.place();
-        let Node { cx, follower, origin, relay, consensus, guard, tree, pacing, .. } = self;
+        let Node { cx, follower, origin, relay, consensus, guard, table, tree, pacing, .. } = self;
         let chain = follower.chain();
         match change {
             Change::Applied(applied) => {
@@ -569,6 +569,7 @@ impl Node {
                 let outcome = origin.on_seal(cx, chain, place, &applied.manifest);
                 tree.on_outcome(cx, chain, outcome, origin.commit_latency_s());
                 guard.on_seal(cx, &applied.seal);
+                table.on_seal(cx, chain, &applied.manifest);
                 pacing.on_seal(&applied.manifest);
                 sealed.into_iter().for_each(|sealed| follower.keep(sealed));
                 if applied.reshapes_tree() {

@@ -74,6 +74,20 @@ fn no_report_moves_the_rate_the_quantisation_or_the_round_by_a_tenth() {
 }
 
 #[test]
+fn marking_slow_stations_as_partly_trusted_does_not_tune_the_run_for_the_fast_ones() {
+    let [few, all] = [Trust::Partial, Trust::Full].map(|trust| {
+        let mut scenario = uneven(24, None);
+        for (index, machine) in scenario.machines.iter_mut().enumerate() {
+            (machine.step, machine.trust) =
+                if index < 3 { (250 * MS, Trust::Full) } else { (3300 * MS, trust) };
+        }
+        settings(scenario)
+    });
+    let changes = std::array::from_fn(|at| (few[at] / all[at] - 1.0).abs());
+    assert!(is_under_a_tenth(changes), "{few:?} against {all:?}");
+}
+
+#[test]
 fn empty_updates_do_not_pass_for_a_backlog() {
     assert!(is_under_a_tenth(changes(&uneven(24, None), Attack::Pad, &[0])));
 }

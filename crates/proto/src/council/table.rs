@@ -10,12 +10,14 @@ use relaywood_optim::{Sample, Survey};
 use serde::{Deserialize, Serialize};
 
 use super::Consensus;
-use crate::config::ROWS_LINK_SHARE;
+use crate::config::{GAP_BLEND, ROWS_LINK_SHARE};
 use crate::io::context::Context;
 use crate::origin::Origin;
 use crate::state::follower::Follower;
 use crate::wire::ids::micros;
-use crate::{Incarnation, Metadata, Micros, Roster, Round, SECOND, StationId};
+use crate::{
+    Chain, Entry, FragmentId, Incarnation, Metadata, Micros, Roster, Round, SECOND, StationId,
+};
 
 /// About the size of a row on the wire.
 const ROW_BITS: f32 = 320.0;
@@ -100,6 +102,9 @@ pub(crate) struct Table {
     rows: BTreeMap<StationId, (Row, Micros)>,
     /// The stations whose latest rows the parent has not been sent.
     unsent: BTreeSet<StationId>,
+    /// When each partly trusted station's last update of the first fragment was sealed, on the run's
+    /// clock in milliseconds, and the seconds that have lately passed between those.
+    gaps: BTreeMap<StationId, (u64, Option<f32>)>,
     /// The time between one station's rows.
     refresh: Micros,
     /// How long a healthy station may be too busy to ping.
@@ -108,8 +113,8 @@ pub(crate) struct Table {
 
 impl Table {
     pub fn new(metadata: &Metadata, busy_time: Micros) -> Table {
-        let mut table =
-            Table { rows: BTreeMap::new(), unsent: BTreeSet::new(), refresh: 0, busy_time };
+        let (rows, unsent, gaps) = Default::default();
+        let mut table = Table { rows, unsent, gaps, refresh: 0, busy_time };
         table.replan(metadata);
         table
     }
@@ -148,6 +153,23 @@ impl Table {
         self.keep(now, Row { sequence, ..row });
     }
 
+    /// Times the partly trusted stations by the newest seal. Any relay may come to lead, so each does.
+    pub fn on_seal(&mut self, cx: &Context, chain: &Chain, manifest: &[Entry]) {
+        let (roster, at_ms) = (chain.roster(), chain.elapsed_ms());
+        if !roster.may_relay(cx.me) || chain.layout().fragment_of(chain.round()) != FragmentId(0) {
+            return;
+        }
+        let origins = manifest.iter().map(|entry| entry.id.origin);
+        for leaf in origins.filter(|origin| !roster.is_trusted(*origin)) {
+            let (last_ms, mean_s) = self.gaps.entry(leaf).or_insert((at_ms, None));
+            if at_ms > *last_ms {
+                let gap_s = (at_ms - *last_ms) as f32 / 1e3;
+                *mean_s = Some(mean_s.map_or(gap_s, |mean| mean + GAP_BLEND * (gap_s - mean)));
+            }
+            *last_ms = at_ms;
+        }
+    }
+
     /// A new parent is sent the row of every station that is present.
     pub fn resend(&mut self, now: Micros) {
         self.unsent = self.present(now).map(|row| row.station).collect();
@@ -172,17 +194,19 @@ impl Table {
     /// at face value, but only by a leader that `has_waited` for a trusted one.
     pub fn summary(&self, now: Micros, roster: &Roster, has_waited: bool) -> Summary {
         let (mut trusted, mut others, mut queueing) = (Vec::new(), Vec::new(), 0);
+        let mut steps = Vec::new();
         for row in self.present(now).filter(|row| roster.get(row.station).is_some()) {
             if roster.is_trusted(row.station) {
                 trusted.push(row.sample);
                 queueing += Micros::from(row.queueing);
             } else {
                 others.push(row.sample);
+                steps.push((row.sample.step_s, self.gaps.get(&row.station).and_then(|gap| gap.1)));
             }
         }
         let survey = match has_waited && !trusted.iter().any(|sample| sample.norm > 0.0) {
             true => Survey::from_iter(others.iter().copied()),
-            false => Survey::new(&trusted, &others),
+            false => Survey::new(&trusted, &others).with_gaps(steps.into_iter()),
         };
         Summary {
             reach: (trusted.len() + others.len()) as u32,

@@ -142,5 +142,5 @@ The history of the simulator, the audit and `scenarios/` was read for anything l
 | Python's test of a kill ends by `finish`, and not by the clock | As strict. The hang behind it got its own test |
 | The 83 pinned seeds gave way to [directed tests](pinned-seeds.md) | All 83 still passed just after the new optimiser came, so no failure was hidden. The new tests catch more, but some old fixes now have no test |
 | The optimiser's test of sharpness began at 0.3, not 0.1 | It passes at 0.1, which was restored |
-| Its two tests of participation have looser limits | They describe a weaker brake, and are not as strict: a quarter of the stations may now travel 25% as far, not 1% |
-| A sum's whole effect through momentum is no longer held to the norm bound | Weaker. We ran twins for 500 rounds of noise, with no feedback, and gave one a single sum of ten times the size. With a bound of 0.01, which slowed every step, they drew 8 bounds apart under SGD and 16 under Adam. With 0.3 it was 2.3 and 3.5, and with 3 it was 0.2 and 0.4 |
+| Its two tests of participation have looser limits | They describe a weaker brake, and are not as strict: a quarter of the stations may now travel 25% as far, not 1%. The brake has since been strengthened, and both limits restored |
+| A sum's whole effect through momentum is no longer held to the norm bound | Weaker. We ran twins for 500 rounds of noise, with no feedback, and gave one a single sum of ten times the size. With a bound of 0.01, which slowed every step, they drew 8 bounds apart under SGD and 16 under Adam. With 0.3 it was 2.3 and 3.5, and with 3 it was 0.2 and 0.4. Sums are [now clipped](norm-bound.md#one-sums-share-of-the-momentum) |

@@ -207,13 +207,11 @@ fn the_model_waits_for_silent_stations_but_not_for_ever() {
     let pace: Vec<f32> = (0..900)
         .map(|round| {
             let updates = if round < 100 { STATIONS } else { STATIONS / 2 };
-            halved.seal(&noise(0, 10), 0.1, updates);
-            whole.seal(&noise(0, 10), 0.1, STATIONS);
-            halved.step.length / whole.step.length
+            halved.seal(&noise(0, 10), 0.1, updates) / whole.seal(&noise(0, 10), 0.1, STATIONS)
         })
         .collect();
     let (before, soon, late) = (pace[99], pace[125], pace[899]);
-    assert!(before == 1.0 && (0.5..0.8).contains(&soon) && late > 0.9, "{before} {soon} {late}");
+    assert!(before == 1.0 && soon < 0.4 && late > 0.9, "{before} {soon} {late}");
 }
 
 #[test]
@@ -235,7 +233,7 @@ fn the_first_few_stations_do_not_set_off_on_their_own() {
         (0..40).map(|_| run.seal(&noise(0, 10), 0.1, updates)).sum::<f32>()
     };
     let share = travelled(STATIONS / 4) / travelled(STATIONS);
-    assert!(share < 1.0 / 3.0, "{share}");
+    assert!(share < 0.01, "{share}");
 }
 
 #[test]

@@ -31,3 +31,15 @@ model the last read can be worked out from the sealed state. Seconds to the pass
 With the change limited, the sealed step no longer needs so small a share. It is now half, and the default
 bound is half the first weights' norm. With 60 stations in a deep tree and a bound of 0.5, a 50 s run ended
 at 68.8% under the first fix and at 75.7% now (one seed; 76.5% with the default bound).
+
+## One sum's share of the momentum
+
+The preconditioned step has the same length whatever the sum. So a huge sum cannot lengthen a step, but it takes over the momentum,
+and every step points its way until it has faded: up to 114 bounds in all, under a tight bound. Three ways to limit that:
+
+1. **Clip against the root mean square of recent sums,** as Adafactor does. A slow station's update stands for many sweeps, and among
+   few stations it is honestly 4 to 30 times that size. A limit that spares it is too loose to help.
+2. **Slow every step until a sum's whole reach is within the bound,** as the first optimiser did. On noise the reach is 10 to 20 steps' length.
+   By our arithmetic the default bound would then hold back ordinary runs at high rates, which is a hidden cap. Not built.
+3. **Clip against the largest recent sum,** which is forgotten slowly. Chosen. The worst case fell to 11 bounds, of which 8.9 is what any
+   ordinary sum does ([the table](../docs/promises.md#what-the-norm-bound-bounds)).

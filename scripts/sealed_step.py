@@ -78,10 +78,19 @@ class Strip:
         self.momentum, self.moments = np.zeros_like(weights), np.zeros(rows, f32)
         self.inputs = Side(columns, rows, is_sparing)
         self.outputs = Side(rows if columns > 1 else 0, columns, is_sparing)
-        self.boost = f32(1)
+        self.boost, self.peak = f32(1), f32(0)
 
     def power(self):
         return mean(self.moments) + FAINTEST_POWER
+
+    def clip(self, gradient, momentum_share):
+        """Holds a round's gradient near the size of the largest recent one."""
+        size, most = np.sqrt(mean_square(gradient)), f32(1.5) * self.peak
+        if 0 < most < size:
+            gradient, size = gradient * (most / size), most
+        if size > 0:
+            self.peak = max(size, self.peak * (1 - momentum_share / 8))
+        return gradient
 
     def precondition(self, momentum, gains):
         """The direction of the step, and its root mean square."""
@@ -121,6 +130,7 @@ class Strip:
         share, power = step["statistics_share"], self.power()
         factor = 1 + share / 4 * (fragment_power - power) / (fragment_power + power)
         self.boost = np.clip(self.boost * factor, 1 / MOST_BOOST, MOST_BOOST)
+        gradient = self.clip(gradient, step["momentum_share"])
         self.moments = blend(self.moments, mean(gradient * gradient), share)
         self.inputs.observe(gradient.T, share)
         self.outputs.observe(gradient, share)

@@ -189,6 +189,47 @@ fn no_message_moves_the_sealed_weights_or_the_trainers_further_than_the_bound() 
     }
 }
 
+/// How many norm bounds apart twins end up, if one of them is given one sum of this many times the
+/// usual size. The sums are noise, so nothing pulls the twins together again.
+fn drift(rate: Rate, norm_bound: f32, round_of_outlier: u32, times: i32) -> f32 {
+    let [mut usual, mut pushed] = [(); 2].map(|()| Run { norm_bound, ..Run::new(rate) });
+    let apart = (0..round_of_outlier + 500).map(|round| {
+        let sum = noise(round, 10);
+        let outlier: Vec<i32> = noise(round + 1000, 10).iter().map(|value| times * value).collect();
+        usual.seal(&sum, 0.1, STATIONS);
+        pushed.seal(if round == round_of_outlier { &outlier } else { &sum }, 0.1, STATIONS);
+        usual.params.distance(&pushed.params)
+    });
+    apart.fold(0.0, f32::max) / norm_bound
+}
+
+#[test]
+fn an_outsized_sum_steers_later_steps_little_more_than_an_ordinary_one() {
+    for (rate, bound) in RATES.into_iter().flat_map(|r| [0.01, 0.3, 3.0].map(|b| (r, b))) {
+        let worst = |times| {
+            let rounds = (20..500).step_by(40);
+            rounds.map(|round| drift(rate, bound, round, times)).fold(0.0, f32::max)
+        };
+        let [ordinary, tenfold, huge] = [1, 10, 100_000].map(worst);
+        println!("{rate} under {bound}: {ordinary:.2}, {tenfold:.2} and {huge:.2} bounds");
+        assert!(tenfold.max(huge) < 1.3 * ordinary);
+    }
+}
+
+#[test]
+fn the_rare_large_updates_of_a_slow_station_are_not_clipped() {
+    let mut run = Run::new(Rate::Adam(1e-3));
+    // The quick stations push one way in every round, and a slow one a little harder the other.
+    let sum = |round: u32| [if round.is_multiple_of(20) { 22 } else { -1 }; LEN];
+    (0..600).for_each(|round| _ = run.seal(&sum(round), 0.1, STATIONS));
+    let mean_momentum = |round| {
+        run.seal(&sum(round), 0.1, STATIONS);
+        run.params.tensors()[1][0] / 20.0
+    };
+    let momentum: f32 = (600..620).map(mean_momentum).sum();
+    assert!((momentum / 0.015 - 1.0).abs() < 0.1, "{momentum}");
+}
+
 #[test]
 fn the_largest_sums_and_the_smallest_leave_the_state_finite() {
     for rate in RATES {

@@ -7,9 +7,10 @@ use serde::{Deserialize, Serialize};
 /// The loss is too high once it has given back this share of its fall, and this share of its start more.
 const GIVEN_BACK: f32 = 0.5;
 const OVER_THE_START: f32 = 0.15;
-/// While it is, the rate halves in this many delays. Afterwards it doubles in this many.
+/// While it is, the rate halves in this many delays. Once it is not, the rate doubles in this many:
+/// a loss often leaps as training starts, and a rate that was tuned should soon apply again.
 const HALVING: f32 = 2.0;
-const DOUBLING: f32 = 200.0;
+const DOUBLING: f32 = 10.0;
 /// Any slower, and a model that one bad spell has thrown off would stay where it landed.
 const MOST_HALVINGS: f32 = 3.0;
 /// A loss that stays too high for this many delays is taken as a new start. The rate was not the
@@ -72,8 +73,11 @@ impl Divergence {
             (self.first_loss, self.least_loss) = (self.loss, self.loss);
         }
         // Once the loss is falling again, a lower rate would only slow its way back.
-        let is_rising = self.diverging().is_some() && loss >= self.loss;
-        let change = if is_rising { delays / HALVING } else { -delays / DOUBLING };
+        let change = match self.diverging() {
+            Some(_) if loss >= self.loss => delays / HALVING,
+            Some(_) => 0.0,
+            None => -delays / DOUBLING,
+        };
         self.halvings = (self.halvings + change).clamp(0.0, MOST_HALVINGS);
     }
 
@@ -142,10 +146,10 @@ mod tests {
     }
 
     #[test]
-    fn the_rate_comes_back_slowly_once_the_loss_has() {
+    fn the_rate_comes_back_by_degrees_once_the_loss_has() {
         let rate_share =
             |calm: usize| after(&[&[2.0, 3.0][..], &vec![1.0; calm]].concat()).rate_share();
-        assert!(rate_share(2) < 0.2 && rate_share(120) == 1.0);
+        assert!(rate_share(1) < 0.25 && rate_share(4) == 1.0);
     }
 
     #[test]

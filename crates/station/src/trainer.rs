@@ -36,6 +36,19 @@ impl Work {
     }
 }
 
+/// The losses of the last two steps.
+#[derive(Default)]
+struct LastLosses(Option<[f32; 2]>);
+
+impl LastLosses {
+    /// The median of these and a new one, so that one bad reading is not taken for divergence.
+    fn median_with(&mut self, loss: f32) -> f32 {
+        let [older, old] = self.0.unwrap_or([loss; 2]);
+        self.0 = Some([old, loss]);
+        loss.clamp(older.min(old), older.max(old))
+    }
+}
+
 /// What a trainer knew when it read the weights: the sealed round behind each fragment.
 #[derive(Clone, Debug)]
 pub struct Reading(Vec<Round>);
@@ -50,6 +63,7 @@ pub struct Trainer {
     /// One fragment's values, on their way from or to their places in the model.
     part: Vec<f32>,
     last_submit: Option<Instant>,
+    last_losses: LastLosses,
     sample: Sample,
 }
 
@@ -57,7 +71,8 @@ impl Trainer {
     pub(crate) fn new(shared: Arc<Shared>, layout: Layout) -> Trainer {
         let seen = vec![None; layout.fragments as usize];
         let sample = Sample::default();
-        Trainer { shared, layout, seen, part: Vec::new(), last_submit: None, sample }
+        let last_losses = LastLosses::default();
+        Trainer { shared, layout, seen, part: Vec::new(), last_submit: None, last_losses, sample }
     }
 
     /// Says how many training examples this station holds. It is optional. A run that was given
@@ -193,7 +208,7 @@ impl Trainer {
             smooth(&mut self.sample.step_s, (now - before).as_secs_f32().min(limit_s));
         }
         if loss.is_finite() {
-            smooth(&mut self.sample.loss, loss);
+            smooth(&mut self.sample.loss, self.last_losses.median_with(loss));
         }
         self.sample.norm = norm;
         let mut activity = self.shared.activity.lock();
@@ -205,5 +220,17 @@ impl Trainer {
     pub fn check_len(&self, given: usize) -> Result<()> {
         let expected = self.layout.parameters;
         if given == expected { Ok(()) } else { Err(Error::WrongLength { expected, given }) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_wild_loss_is_ignored_and_a_lasting_one_is_not() {
+        let mut last = LastLosses::default();
+        let reported = [3.0, 2.0, 1e6, 1.0, 1.0, 50.0, 60.0].map(|loss| last.median_with(loss));
+        assert_eq!(reported, [3.0, 3.0, 3.0, 2.0, 1.0, 1.0, 50.0]);
     }
 }

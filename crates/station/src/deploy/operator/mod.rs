@@ -6,6 +6,7 @@ mod founding;
 mod proofs;
 mod recovery;
 mod requests;
+mod stability;
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -16,6 +17,7 @@ use relaywood_proto::{AdminCommand, Change, Genesis, Metadata, SealedMetadata, S
 pub use self::founding::Founding;
 pub use self::recovery::Recovery;
 use self::requests::{Replies, answered, progress};
+use self::stability::Stability;
 use super::invitation::Invitation;
 use crate::net::{Reply, Request};
 use crate::{Error, Identity, Result};
@@ -23,8 +25,11 @@ use crate::{Error, Identity, Result};
 const RETRY_AFTER: Duration = Duration::from_millis(250);
 /// Longer than any election. A council without a leader for this long has lost its majority.
 const LEADERLESS_LIMIT: Duration = Duration::from_secs(10);
-/// How long a command may take to be sealed, once there is a leader.
+/// How long a command may take to be sealed and to become stable, once there is a leader.
 const COMMAND_LIMIT: Duration = Duration::from_secs(120);
+const NOT_SEALED: &str = "the council has not sealed the command";
+const NOT_STABLE: &str = "the command is in force, but too few trusted stations have it on disk for it to be \
+    final. Start them, or remove those that are gone for good, and give it again to make sure";
 
 /// An operator's folder: the key that gives commands, and the invitation.
 pub struct Operator {
@@ -102,30 +107,45 @@ impl Operator {
         }
     }
 
-    /// Has the council seal the change that `decide` makes of the latest metadata, if it makes one.
+    /// Has the council seal the change that `decide` makes of the latest metadata, if it makes one, and
+    /// waits until that is stable. If the seal is abandoned meanwhile, the command is given again.
     pub fn command(
         &mut self,
         decide: impl FnOnce(&Operator) -> Result<Option<Change>>,
     ) -> Result<()> {
         let mut leader = self.refresh()?;
-        let Some(change) = decide(self)? else { return Ok(()) };
-        let command = AdminCommand::sign(change, &self.metadata(), &self.identity)?;
-        let began = Instant::now();
-        while self.metadata().admin.commands() < command.signature.number {
-            if began.elapsed() > COMMAND_LIMIT || self.metadata().admin.closed {
-                return Err(Error::Refused("the council has not sealed the command".to_owned()));
+        let sign = |change| AdminCommand::sign(change, &self.metadata(), &self.identity);
+        let command = decide(self)?.map(sign).transpose()?;
+        // With nothing to change, the last command must still be stable: this may be a second try at it.
+        let last = self.metadata().admin.signature;
+        let Some(signature) = command.as_ref().map(|command| command.signature).or(last) else {
+            return Ok(());
+        };
+        let (began, mut wait, mut is_sealed) = (Instant::now(), Stability::default(), false);
+        loop {
+            let admin = self.metadata().admin;
+            is_sealed = admin.signature == Some(signature)
+                || is_sealed && admin.commands() > signature.number;
+            let newest = self.invitation.sealed_metadata.as_ref().map(|seen| &*seen.seal);
+            if wait.is_over(newest.filter(|_| is_sealed)) || is_sealed && admin.closed {
+                return Ok(());
             }
-            // A refusal only means that the lead has moved, or that the command is in already.
-            self.ask(vec![leader], Request::AdminCommand(Box::new(command.clone())))?;
+            if !is_sealed && (admin.commands() >= signature.number || command.is_none()) {
+                return Err(Error::Refused(
+                    "another command was given meanwhile: try again".into(),
+                ));
+            }
+            if began.elapsed() > COMMAND_LIMIT || admin.closed {
+                let trouble = if is_sealed { NOT_STABLE } else { NOT_SEALED };
+                return Err(Error::Refused(trouble.into()));
+            }
+            if let Some(command) = command.as_ref().filter(|_| !is_sealed) {
+                // A refusal only means that the lead has moved, or that the command is in already.
+                self.ask(vec![leader], Request::AdminCommand(Box::new(command.clone())))?;
+            }
             std::thread::sleep(RETRY_AFTER);
             leader = self.refresh()?;
         }
-        if self.metadata().admin.signature != Some(command.signature) {
-            return Err(Error::Refused(
-                "another command was given meanwhile: try again".to_owned(),
-            ));
-        }
-        Ok(())
     }
 
     /// The stations worth asking: those that have an address, and are fully trusted.

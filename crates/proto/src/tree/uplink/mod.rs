@@ -65,6 +65,8 @@ pub(crate) struct Uplink {
     searching_since: Option<Micros>,
     /// When seals were last overdue. What fallbacks said until then is no longer news.
     stalled_at: Option<Micros>,
+    /// When we last found ourselves in a cycle.
+    cycle_at: Option<Micros>,
     pub backoffs: ParentBackoffs,
     /// Stations that have seals which the council has forgotten. They are tried wherever they are.
     pub donors: Vec<StationId>,
@@ -81,6 +83,7 @@ impl Uplink {
             edges: 0,
             searching_since: None,
             stalled_at: None,
+            cycle_at: None,
             backoffs: ParentBackoffs::default(),
             donors: Vec::new(),
             after_slow_parent: AFTER_SLOW_PARENT,
@@ -125,6 +128,7 @@ impl Uplink {
     ) -> Option<Move> {
         let ended = self.parent.and_then(|parent| edge_ended(self.me, parent, links, effects));
         if let Some(reason) = ended {
+            self.note_cycle(now, reason);
             return Some(Move { to: None, reason });
         }
         let trouble = self.trouble(now, situation, links, effects);
@@ -159,6 +163,14 @@ impl Uplink {
         let (chosen, reason) = choosing::choose(&parent, statuses)?;
         self.back_off(now, reason, links);
         Some(Move { to: Some(chosen), reason })
+    }
+
+    /// Two orphans that take each other for parent, and leave at once, could do so in every round trip.
+    fn note_cycle(&mut self, now: Micros, reason: MoveReason) {
+        let Some(parent) = self.parent.filter(|_| reason == MoveReason::Cycle) else { return };
+        if self.cycle_at.replace(now).is_some_and(|at| now - at < PING_INTERVAL) {
+            self.backoffs.add(now, parent.station, None);
+        }
     }
 
     /// Keeps away from the parent that we are leaving, if it was to blame.

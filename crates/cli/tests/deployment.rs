@@ -266,7 +266,9 @@ fn stations_that_went_further_than_the_survivor_come_back_to_its_model() {
     names.iter().for_each(|name| site.stop(name));
 
     site.start(survivor);
-    site.ok("recover op");
+    // The three that are silent are a majority, and have given receipts for those rounds.
+    site.fails("recover op", "--accept-loss");
+    site.ok("recover op --accept-loss");
     // The whole of the old council returns at once, and could go on by itself.
     names.iter().for_each(|name| site.start(name));
     for name in &names {

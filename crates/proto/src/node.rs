@@ -236,7 +236,8 @@ impl Node {
         start: SealedMetadata,
     ) -> Result<(), Rejection> {
         self.on_input(now);
-        let change = self.follower.handle_refounding(&mut self.cx, start)?;
+        let change =
+            self.follower.handle_refounding(&mut self.cx, start, self.origin.released())?;
         self.on_change(change);
         Ok(())
     }
@@ -402,6 +403,7 @@ impl Node {
             // A heartbeat that nobody asked for brings a change from nearer the centre.
             self.announce_schedule(old.filter(|_| heartbeat.echo.is_none()));
             self.origin.handle_parents_heartbeat(&heartbeat);
+            self.follower.handle_parents_heartbeat(&self.cx, &heartbeat);
         }
         let has_seat = self.consensus.seat().is_some();
         self.follower.correct_leader(&mut self.cx, peer, &heartbeat, has_seat);
@@ -443,6 +445,7 @@ impl Node {
         let place = self.place();
         let Node { cx, follower, origin, relay, consensus, pacing, .. } = self;
         pacing.policy_mut(place).relay(cx, follower, origin, relay, place);
+        relay.take_over_from_raft(|child| consensus.has_stored(child));
         relay.feed_children(cx, follower);
         follower.advance(cx, place, consensus.seat().is_some());
     }

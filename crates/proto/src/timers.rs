@@ -58,6 +58,9 @@ pub(crate) const DRAIN_WAIT: Micros = 40 * SECOND;
 pub(crate) const SCRUB_EVERY: Micros = 250 * MS;
 /// How long the last witnesses are waited for. They may have seals that would otherwise be abandoned.
 pub(crate) const WITNESS_WAIT: Micros = 3 * SECOND / 2;
+/// How long a restarted member waits for more than a bare majority of the council. An absent member may
+/// have the only copy of seals that are not stable yet.
+pub(crate) const BARE_MAJORITY_WAIT: Micros = 5 * SECOND;
 /// How long a station that claims newer seals has to produce them, if enough others vouch without it.
 pub(crate) const CLAIM_PATIENCE: Micros = 20 * SECOND;
 /// How long a station keeps abandoned seals while the history that replaced them is not stable.

@@ -40,8 +40,11 @@ impl Operator {
 }
 
 /// The founder, its newest seal's digest, and that seal as the start of its epoch.
-fn first_seal(founder: StationId, node: &Node) -> Option<(StationId, Digest, SealedMetadata)> {
-    let start = node.chain().sealed_metadata()?.refound(founder, &OPERATOR).ok()?;
+fn first_seal(
+    (founder, node): (StationId, &Node),
+    accepts_loss: bool,
+) -> Option<(StationId, Digest, SealedMetadata)> {
+    let start = node.chain().sealed_metadata()?.refound(founder, accepts_loss, &OPERATOR).ok()?;
     Some((founder, node.chain().head_digest(), start))
 }
 
@@ -92,7 +95,7 @@ impl World {
             |(id, node): &(_, &Node)| node.status().whole && node.chain().roster().may_relay(*id);
         let fit = self.nodes().filter(is_fit);
         let best = fit.max_by_key(|(_, node)| (node.chain().term(), node.chain().round()));
-        let start = best.and_then(|(founder, node)| first_seal(founder, node));
+        let start = best.and_then(|best| first_seal(best, true));
         let none = || Violation::new(progress::PROMISE, "no station has a whole model".into());
         let (founder, last, start) = start.ok_or_else(none)?;
         self.record.begin_epoch(last, &start.seal)?;
@@ -143,7 +146,7 @@ impl World {
         let start = best
             .filter(|(_, node)| Some(node.chain().round()) >= stable)
             .filter(|_| 3 * self.nodes().count() >= self.hosts.len() + 3)
-            .and_then(|(founder, node)| first_seal(founder, node));
+            .and_then(|best| first_seal(best, false));
         let Some((founder, last, start)) = start else {
             return lost.iter().try_for_each(|id| self.start(*id));
         };

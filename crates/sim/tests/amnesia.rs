@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use relaywood_proto::{File, Halt, MS, Micros, SECOND, StationId};
+use relaywood_proto::{File, Halt, MS, Micros, SECOND, StationId, Trust};
 use relaywood_sim::{Fault, Happening, Harm, Loss, Operator, Scenario, Tally, Target, World};
 
 const STATIONS: u32 = 24;
@@ -416,4 +416,21 @@ fn a_member_whose_fragment_no_seal_leads_to_leaves_the_lead_to_others() {
 #[test]
 fn a_member_stands_again_when_the_history_that_it_was_shown_has_gone() {
     assert_eq!(World::new(Scenario::draw_upheaval(1_300_136_399)).run().unwrap().waited, 0);
+}
+
+/// One station has 20 s of seals that the run gives up. It must not wait for the run to get as far.
+#[test]
+fn a_station_on_a_far_longer_abandoned_history_soon_gives_it_up() {
+    let faults = vec![
+        fault(10_000, 30_100, 0..4, CUT_OFF),
+        fault(30_100, 31_000, COUNCIL, crash(Loss::Recent(21 * SECOND))),
+        fault(30_100, 36_000, 3..4, Harm::Pause),
+    ];
+    let mut scenario = Scenario { machines: Scenario::quiet(9, 1).machines, ..scenario(faults) };
+    scenario.machines[3].trust = Trust::Partial;
+    let mut world = World::new(scenario);
+    world.run_until(40 * SECOND).unwrap();
+    let longest = world.record().abandoned().map(|sealed| sealed.seal.round).max();
+    assert!(longest > Some(world.record().round() + 20), "{longest:?}");
+    assert_eq!(Some(world.node(StationId(3)).unwrap().status().term), term_of_leader(&world));
 }

@@ -79,6 +79,11 @@ impl Consensus {
         self.seat().is_some_and(|council| council.feeds(member))
     }
 
+    /// Whether Raft still stands by what that member has acknowledged. After its restart, it does not.
+    pub fn has_stored(&self, member: StationId) -> bool {
+        self.seat().is_some_and(|council| council.has_stored(member))
+    }
+
     pub fn handle_message(
         &mut self,
         cx: &mut Context,

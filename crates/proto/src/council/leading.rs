@@ -59,6 +59,11 @@ impl Council {
         })
     }
 
+    /// Whether this member leads, and knows of any entry on that one's disk.
+    pub fn has_stored(&self, member: StationId) -> bool {
+        self.raft.replication(member).is_some_and(|progress| progress.matched > 0)
+    }
+
     /// Whether to hold back entries from a member. One that gets its seals along the tree may have a
     /// link too slow to bring them twice, and is left out for as long as entries commit without it.
     pub(super) fn spares(&self, member: StationId) -> bool {

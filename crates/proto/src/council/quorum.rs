@@ -3,7 +3,7 @@
 //! Both are majorities of the stations that may relay. But the members' word may be that of an old disk,
 //! so the two sets must also share a station *outside* the council.
 
-use crate::{Roster, Round, StationId};
+use crate::{Metadata, Roster, Round, StationId};
 
 #[derive(Default)]
 pub(crate) struct Quorum {
@@ -22,6 +22,10 @@ impl Quorum {
     #[cfg(test)]
     pub fn of_council_alone(council: &[StationId]) -> Quorum {
         Quorum { inside: council.to_vec(), outside: Vec::new() }
+    }
+
+    pub fn inside(&self) -> &[StationId] {
+        &self.inside
     }
 
     pub fn outside(&self) -> &[StationId] {
@@ -63,6 +67,13 @@ impl Quorum {
             (self.outside.len(), (self.inside.len() + self.outside.len()) / 2 + 1);
         let holders = self.holders_outside().max(majority.saturating_sub(self.inside.len()));
         self.is_met((others + 1 - holders.max(1)).min(others), vouches)
+    }
+}
+
+impl Metadata {
+    /// Whether a seal would be stable, if just these stations had it on disk.
+    pub fn is_stable_among(&self, holds: impl Fn(StationId) -> bool) -> bool {
+        Quorum::new(&self.roster, &self.council).is_stable(holds)
     }
 }
 

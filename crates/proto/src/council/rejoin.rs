@@ -8,7 +8,8 @@
 //! - **There is no leader.** It has the others raise their terms far past any that it can have voted in,
 //!   which stops what it may have acknowledged from committing later. It then takes the highest log
 //!   among a majority plus one as its floor: one of those may be old too, and the rest still overlap
-//!   every majority.
+//!   every majority. If no more than a bare majority answers, the stations outside the council stand in
+//!   for the missing one: they keep every stable seal, though not every committed one.
 //!
 //! Either way it votes for no log below the floor, and does not stand until its disk has reached it.
 //!
@@ -24,7 +25,7 @@ use super::witnesses::Witnesses;
 use super::{Circumstances, Council, CouncilMessage, send};
 use crate::io::effects::Effects;
 use crate::state::seal::TERM_LEAP;
-use crate::timers::{CLAIM_PATIENCE, PING_INTERVAL, WITNESS_WAIT};
+use crate::timers::{BARE_MAJORITY_WAIT, CLAIM_PATIENCE, PING_INTERVAL, WITNESS_WAIT};
 use crate::{File, Micros, Round, StationId};
 
 #[expect(clippy::large_enum_variant, reason = "a member has only one")]
@@ -153,12 +154,19 @@ impl Inquiry {
             voters.iter().filter_map(|id| self.answers.get(id)).filter(counts).collect();
         let logs = answers.iter().filter(|standing| standing.last.is_some()).count();
         let majority = voters.len() / 2 + 1;
-        // Empty disks can be made up for only by stations outside the council.
-        let everyone = answers.len() == voters.len().max(1)
-            && (logs >= majority || !self.witnesses.are_none());
-        let has_waited = now - self.leaderless_since > grace;
+        let waited = now - self.leaderless_since;
+        let has_waited = waited > grace;
+        let suffices = if self.witnesses.are_none() {
+            // With nobody outside the council, an empty disk is made up for only by a seat's log.
+            let seats = self.witnesses.quorum.inside().iter().filter_map(|id| self.answers.get(id));
+            let all_logs = seats.filter(counts).filter(|one| one.last.is_some()).count();
+            answers.len() == voters.len() && logs.max(all_logs) >= majority
+        } else {
+            answers.len() == voters.len().max(1)
+                || answers.len() >= majority && waited > grace.max(BARE_MAJORITY_WAIT)
+        };
         let highest = answers.into_iter().max_by_key(|standing| standing.last).cloned();
-        let highest = highest.filter(|_| everyone || logs > majority && has_waited);
+        let highest = highest.filter(|_| suffices || logs > majority && has_waited);
 
         self.has_begun |= self.witnesses.newest(|one| one.term > 0).is_some();
         let is_founding = !self.has_begun && self.is_founding(majority);
@@ -365,7 +373,10 @@ impl Council {
             true => inquiry.latest_voters(),
             false => around.seats.to_vec(),
         };
-        inquiry.witnesses.summon(around.chain.roster(), &voters);
+        // A member that has lost its vote for want of a successor is no witness outside the council.
+        let roster = around.chain.roster();
+        let keeps_seat = voters.len() > 1 && roster.relays().all(|id| around.seats.contains(&id));
+        inquiry.witnesses.summon(roster, if keeps_seat { around.seats } else { &voters });
         // A recruit must not raise the terms of a council that it is no part of yet.
         if !members.members().chain(voters.iter().copied()).any(|id| id == self.me) {
             voters.clear();

@@ -3,6 +3,9 @@
 //! A recruit is first given a seat in the metadata, so that everyone will accept its signature. Then Raft
 //! takes it in as a learner, and promotes it when it has caught up. Only then does a dead member go, the
 //! other way.
+//!
+//! If every trusted station has a seat already, an absent member keeps its seat and loses its vote. The
+//! rest then hold every seal between them, and can bear a restart without it.
 
 use std::collections::BTreeMap;
 
@@ -85,6 +88,8 @@ pub(super) struct Watch {
 struct Seat {
     heard_at: Option<Micros>,
     matched: u64,
+    /// When that last grew.
+    stored_at: Micros,
     /// When it was last seen doing its job, or first watched.
     well_at: Micros,
 }
@@ -106,8 +111,11 @@ impl Watch {
         self.seats.retain(|id, _| seats.contains(id));
         for &id in seats {
             let matched = raft.replication(id).map_or(0, |progress| progress.matched);
-            let seat =
-                self.seats.entry(id).or_insert(Seat { heard_at: None, matched: 0, well_at: now });
+            let new = Seat { heard_at: None, matched: 0, stored_at: now, well_at: now };
+            let seat = self.seats.entry(id).or_insert(new);
+            if matched > seat.matched {
+                seat.stored_at = now;
+            }
             // A voter that answers but stores nothing is of no use. A learner may have much to fetch.
             if matched > seat.matched || seat.is_heard(now) && !members.voters.contains(&id) {
                 seat.well_at = now;
@@ -145,8 +153,12 @@ impl Watch {
             2 * rest.count() >= members.voters.len()
                 && (members.voters.len() > 3 || !has_successor())
         };
-        let may_go =
-            |id: &StationId| is_full || !votes(id) || can_spare(id) && leaving.contains_key(id);
+        let has_no_spare =
+            seats.len() <= size && tip.roster().relays().all(|id| seats.contains(&id));
+        let may_go = |id: &StationId| match leaving.contains_key(id) {
+            true => is_full || !votes(id) || can_spare(id),
+            false => is_full || !votes(id) && !has_no_spare,
+        };
         let replaced = lost.iter().find(|id| may_go(id) && **id != me);
         // A member that came back too late to stop its replacement leaves one seat too many.
         let usefulness = |id: &&StationId| (votes(id), self.seats[id].matched);
@@ -157,6 +169,13 @@ impl Watch {
             }
             let others = seats.iter().copied().filter(|seat| *seat != id);
             return Some(Move::Metadata(Amendment::Council(others.collect())));
+        }
+        let is_absent = |id: &&StationId| **id != me && is_away(&&self.seats[id]) && can_spare(id);
+        if let Some(&id) = members.voters.iter().filter(|id| seats.contains(id)).find(is_absent)
+            && has_no_spare
+            && members.voters.len() > 2
+        {
+            return Some(Move::Raft(SeatChange::Invite(id)));
         }
         let mut newcomers = well.iter().filter(|id| !votes(id));
         newcomers.find_map(|id| self.welcome(now, *id, members).map(Move::Raft)).or_else(|| {
@@ -170,6 +189,8 @@ impl Watch {
         let seat = &self.seats[&id];
         if members.learners.contains(&id) {
             let caught_up = seat.matched > 0 && seat.matched + 16 >= members.position.index;
+            // With long rounds, one that has just lost its vote is no further behind than that.
+            let caught_up = caught_up && now - seat.stored_at < URGENT_MEMBER_TIMEOUT;
             caught_up.then_some(SeatChange::Promote(id))
         } else {
             seat.is_heard(now).then_some(SeatChange::Invite(id))

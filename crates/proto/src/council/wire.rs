@@ -89,6 +89,7 @@ pub(crate) struct Progress {
 /// A change to the members. One at a time is enough for a safe change of majority.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) enum SeatChange {
+    /// Makes a learner of a newcomer, or of a voter.
     Invite(StationId),
     Promote(StationId),
     Remove(StationId),

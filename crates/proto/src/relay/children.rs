@@ -80,7 +80,8 @@ impl Guest {
 
     /// The schedule by which the guest's parcels would be in time for `ours`.
     pub fn schedule(&self, ours: Schedule, layout: &Layout, link_mbit: f32) -> Option<Schedule> {
-        let mut extra = self.parcel_extras.allowance().unwrap_or(0);
+        // Rounds are long when links are slow, and the first parcel on an edge would then always be late.
+        let mut extra = self.parcel_extras.allowance().unwrap_or(ours.period / 8);
         if layout.fragments > 1 {
             // A parcel that misses its round waits a whole sweep, and some fragments' parcels are
             // always longer than the rest. So the allowance is for the longest, with room to spare.
@@ -277,6 +278,14 @@ impl Children {
                 };
                 effects.send(Link::In(id), child.next_seal(now, chain, sealed, remainder));
             }
+        }
+    }
+
+    /// Raft can take a member for fed that has just restarted. A later seal would show the gap, but may be
+    /// waiting for that very member.
+    pub fn take_over_from_raft(&mut self, still_knows: impl Fn(StationId) -> bool) {
+        for (_, child) in self.iter_mut().filter(|(id, child)| child.by_raft && !still_knows(*id)) {
+            (child.by_raft, child.next) = (false, Round(child.next.0 - 1));
         }
     }
 

@@ -376,6 +376,11 @@ impl Relay {
         self.children.release_all(&mut cx.effects);
     }
 
+    /// Sends the last seal after all to each child that was left to Raft, unless Raft `still_knows` it.
+    pub fn take_over_from_raft(&mut self, still_knows: impl Fn(StationId) -> bool) {
+        self.children.take_over_from_raft(still_knows);
+    }
+
     /// Helps children catch up as fast as their links allow, and closes idle connections.
     pub fn feed_children(&mut self, cx: &mut Context, follower: &Follower) {
         self.children.advance(cx.now, follower.chain(), follower.replica(), &mut cx.effects);

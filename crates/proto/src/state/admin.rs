@@ -27,7 +27,12 @@ pub enum Change {
         at_s: f32,
     },
     /// A new epoch, whose council starts as this one station. See [`SealedMetadata::refound`].
-    Refound(StationId),
+    Refound {
+        /// The station.
+        founder: StationId,
+        /// Whether the operator gives up any updates that have had receipts and that the founder lacks.
+        accepts_loss: bool,
+    },
 }
 
 /// The operator's signature on a command. It names the roster that results, so that the latest signature
@@ -62,6 +67,8 @@ pub struct AdminState {
     pub operator: Option<PublicKey>,
     /// The latest command's signature.
     pub signature: Option<CommandSignature>,
+    /// The last epoch at whose founding the operator accepted a loss.
+    pub loss_accepted_in: u32,
     /// Members of the council whose new entries wait until they have given up their seats.
     pub leaving: BTreeMap<StationId, Station>,
     /// The end of training, if the operator has set one in place of the planned one.
@@ -162,7 +169,8 @@ impl AdminCommand {
     /// Checks that this is the operator's next command, and one that a seal may carry.
     pub(crate) fn check(&self, metadata: &Metadata, keys: &dyn Keys) -> Result<(), Rejection> {
         let expected = metadata.next_signature(&self.change).map(|signature| signature.digest());
-        if expected != Ok(self.signature.digest()) || matches!(self.change, Change::Refound(_)) {
+        if expected != Ok(self.signature.digest()) || matches!(self.change, Change::Refound { .. })
+        {
             return Err(Rejection::Mismatch("the metadata as they are now"));
         }
         if !metadata.admin.is_signed(&self.signature.digest(), &self.signature.signature, keys) {
@@ -195,12 +203,14 @@ impl Metadata {
                 check_entry(station)?;
                 roster.0[id.index()] = station.clone();
             }
-            Change::Refound(founder) if !roster.may_relay(*founder) => Err(CommandError::NoRelay)?,
-            Change::Refound(_) | Change::Finish { .. } => {}
+            Change::Refound { founder, .. } if !roster.may_relay(*founder) => {
+                Err(CommandError::NoRelay)?
+            }
+            Change::Refound { .. } | Change::Finish { .. } => {}
         }
         roster.check_relays()?;
         Ok(CommandSignature {
-            epoch: self.admin.epoch() + u32::from(matches!(change, Change::Refound(_))),
+            epoch: self.admin.epoch() + u32::from(matches!(change, Change::Refound { .. })),
             number: self.admin.commands() + 1,
             run: self.admin.run,
             change: Digest::of(change),
@@ -216,7 +226,12 @@ impl Metadata {
             Change::Add(stations) => Arc::make_mut(&mut self.roster).0.extend_from_slice(stations),
             Change::Amend(id, station) => drop(self.admin.leaving.insert(*id, station.clone())),
             Change::Finish { at_s } => self.admin.finish_at_s = Some(*at_s),
-            Change::Refound(founder) => self.council = vec![*founder],
+            Change::Refound { founder, accepts_loss } => {
+                self.council = vec![*founder];
+                if *accepts_loss {
+                    self.admin.loss_accepted_in = command.signature.epoch;
+                }
+            }
         }
         self.amend_roster();
     }
@@ -245,10 +260,12 @@ impl SealedMetadata {
     pub fn refound(
         &self,
         founder: StationId,
+        accepts_loss: bool,
         operator: &dyn Keys,
     ) -> Result<SealedMetadata, CommandError> {
         let mut metadata = self.metadata.clone();
-        metadata.obey(&AdminCommand::sign(Change::Refound(founder), &metadata, operator)?);
+        let change = Change::Refound { founder, accepts_loss };
+        metadata.obey(&AdminCommand::sign(change, &metadata, operator)?);
         let certificate = Certificate::sign(
             metadata.admin.run,
             &metadata.roster.0[founder.index()].key,

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::{File, Round, StationId};
 
 /// The version of what the state files hold. Raise it whenever the encoding of a record changes.
-pub const STATE_VERSION: u8 = 2;
+pub const STATE_VERSION: u8 = 3;
 
 /// Why a station has halted. The message names the remedy.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]

@@ -284,6 +284,7 @@ impl Tree {
             echo: None,
             edge: None,
             round: follower.chain().round(),
+            term: follower.chain().term(),
             serving: self.is_serving(cx, follower),
             congested: self.congestion.is_congested(cx.now) && !self.is_root,
             path,

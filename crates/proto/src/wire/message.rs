@@ -181,6 +181,8 @@ pub struct Heartbeat {
     pub edge: Option<EdgeId>,
     /// The sender's newest seal.
     pub round: Round,
+    /// The term in which that seal was made.
+    pub term: u64,
     /// Whether it has the whole model and takes children.
     pub serving: bool,
     /// Whether its link seems too slow for relaying.

@@ -157,14 +157,16 @@ fn metadata_is_believed_only_from_a_signer_whose_certificates_lead_back_to_a_mem
 #[test]
 fn only_the_operator_can_start_an_epoch() {
     let survivor = sealed_metadata(founded(), 0);
-    let refounded = survivor.refound(StationId(3), &OPERATOR).unwrap();
+    let refounded = survivor.refound(StationId(3), false, &OPERATOR).unwrap();
     assert_eq!(
         (refounded.metadata.admin.epoch(), &refounded.metadata.council[..]),
         (1, &[StationId(3)][..])
     );
     assert_eq!(refounded.check(&founded(), &Key(0)), Ok(()));
     assert_eq!(sealed_metadata(refounded.metadata, 3).check(&founded(), &Key(0)), Ok(()));
-    assert!(survivor.refound(StationId(3), &Key(3)).unwrap().check(&founded(), &Key(0)).is_err());
+    assert!(
+        survivor.refound(StationId(3), false, &Key(3)).unwrap().check(&founded(), &Key(0)).is_err()
+    );
 }
 
 #[test]

@@ -50,6 +50,14 @@ impl Follower {
         diverges
     }
 
+    /// A parent with a later term and no more rounds than we have is on another history. It has no seal to
+    /// send us until it passes our round, so nothing else would show that.
+    pub fn handle_parents_heartbeat(&mut self, cx: &Context, heartbeat: &Heartbeat) {
+        if heartbeat.term > self.chain.term() && heartbeat.round <= self.chain.round() {
+            self.suspect_divergence(cx);
+        }
+    }
+
     /// Metadata of our epoch has come. `released` is the last update that our origin has let go.
     pub fn handle_metadata(
         &mut self,
@@ -95,7 +103,7 @@ impl Follower {
     ) -> Result<Option<Change>, Rejection> {
         let (theirs, ours) = (&metadata.metadata.admin, &self.chain.metadata().admin);
         if theirs.epoch() > ours.epoch() {
-            return self.enter_epoch(cx, Some(peer), metadata, false);
+            return self.enter_epoch(cx, Some(peer), metadata, released);
         }
         let is_orphan = place.parent.is_none() && !place.leads;
         let is_in_doubt =
@@ -113,6 +121,7 @@ impl Follower {
         &mut self,
         cx: &mut Context,
         start: SealedMetadata,
+        released: Option<UpdateId>,
     ) -> Result<Option<Change>, Rejection> {
         let founding = start.metadata.council == [cx.me];
         if founding && (start.seal.round != self.chain.round() || !self.is_whole()) {
@@ -121,7 +130,7 @@ impl Follower {
         if start.metadata.admin.epoch() <= self.epoch() {
             return Ok(None);
         }
-        self.enter_epoch(cx, None, start, founding)
+        self.enter_epoch(cx, None, start, released)
     }
 
     /// Whether `seal` is of a later term than a round that we have already, and so of another history.
@@ -164,13 +173,18 @@ impl Follower {
             self.suspect_divergence(cx);
             return Ok(None);
         }
-        let ours = &self.chain.metadata().ledger;
-        if released.is_some_and(|id| ours.contains(id) && !theirs.metadata.ledger.contains(id)) {
+        if self.would_lose(released, &theirs) {
             cx.effects.halt(Halt::Fork { round, peer });
             return Ok(None);
         }
         self.change_history(cx, Some(peer), theirs)?;
         Ok(Some(Change::Abandoned))
+    }
+
+    /// Whether the last update that our origin has `released` is in our history, and not in theirs.
+    fn would_lose(&self, released: Option<UpdateId>, theirs: &SealedMetadata) -> bool {
+        let ours = &self.chain.metadata().ledger;
+        released.is_some_and(|id| ours.contains(id) && !theirs.metadata.ledger.contains(id))
     }
 
     /// A peer's seals go further than ours, but they are of an earlier term, so it is the one that must
@@ -191,9 +205,16 @@ impl Follower {
         cx: &mut Context,
         from: Option<StationId>,
         theirs: SealedMetadata,
-        founding: bool,
+        released: Option<UpdateId>,
     ) -> Result<Option<Change>, Rejection> {
         theirs.check(self.chain.metadata(), &*cx.keys)?;
+        let is_accepted = theirs.metadata.admin.loss_accepted_in > self.epoch();
+        if !is_accepted && self.would_lose(released, &theirs) {
+            let peer = from.unwrap_or(theirs.seal.signer);
+            cx.effects.halt(Halt::Fork { round: self.chain.round(), peer });
+            return Ok(None);
+        }
+        let founding = from.is_none() && theirs.metadata.council == [cx.me];
         self.change_history(cx, from, theirs)?;
         Ok(Some(Change::NewEpoch { founding }))
     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use relaywood_proto::{Roster, Round, StationId};
+use relaywood_proto::{Metadata, Round, StationId, Status};
 
 use super::Operator;
 use super::requests::{answered, progress};
@@ -61,10 +61,10 @@ impl Operator {
         if !accept_loss {
             let epoch = start.metadata.admin.epoch();
             let in_epoch = answered(&replies).filter(|(_, reply)| reply.epoch == epoch);
-            let stable = in_epoch.map(|(id, reply)| (id, reply.status.stable)).collect();
-            check_nothing_is_lost((&roster, &start.metadata.council), start.seal.round, &stable)?;
+            let statuses = in_epoch.map(|(id, reply)| (id, &reply.status)).collect();
+            check_nothing_is_lost(&start.metadata, (start.seal.term, start.seal.round), &statuses)?;
         }
-        let start = start.refound(founder, &self.identity)?;
+        let start = start.refound(founder, accept_loss, &self.identity)?;
         let (epoch, round) = (start.metadata.admin.epoch(), start.seal.round);
         let request = Request::Refound(Box::new(start.clone()));
         for (_, reply) in self.ask(vec![founder], request.clone())? {
@@ -77,22 +77,23 @@ impl Operator {
     }
 }
 
-/// Checks that no origin can have let go of an update sealed after `round`. `stable` has the newest
-/// stable round that each station which answered knows of.
+/// Checks that no origin can have let go of an update that the history which ends with this term and round
+/// lacks. A station that does not answer may only be cut off, with its disk and its receipts.
 fn check_nothing_is_lost(
-    (roster, council): (&Roster, &[StationId]),
-    round: Round,
-    stable: &BTreeMap<StationId, Round>,
+    metadata: &Metadata,
+    (term, round): (u64, Round),
+    answers: &BTreeMap<StationId, &Status>,
 ) -> Result<()> {
-    let answering = roster.relays().filter(|id| stable.contains_key(id)).count();
-    let relays = roster.relays().count();
-    let only_members_are_silent =
-        roster.iter().all(|(id, _)| stable.contains_key(&id) || council.contains(&id));
-    let trouble = if let Some(newest) = stable.values().max().filter(|newest| **newest > round) {
+    let may_be_further =
+        |id| answers.get(&id).is_none_or(|one| (one.term, one.round) > (term, round));
+    let stable = answers.values().map(|status| status.stable).max();
+    let trouble = if let Some(newest) = stable.filter(|newest| *newest > round) {
         format!("round {newest} was stable, but the best station that answers has round {round}")
-    } else if 2 * answering < relays && !only_members_are_silent {
+    } else if metadata.is_stable_among(may_be_further) {
+        let further = metadata.roster.relays().filter(|id| may_be_further(*id)).count();
         format!(
-            "only {answering} of {relays} trusted stations answer, and the rest may be further on"
+            "{further} trusted stations are silent or beyond round {round}, which is enough to have \
+             made later rounds stable"
         )
     } else {
         return Ok(());
@@ -104,12 +105,14 @@ fn check_nothing_is_lost(
 
 #[cfg(test)]
 mod tests {
-    use relaywood_proto::{PublicKey, Station, Trust};
+    use relaywood_optim::Rate;
+    use relaywood_proto::{Chain, Genesis, PublicKey, Roster, Settings, Station, Trust};
 
     use super::*;
 
-    /// Whether a run of seven, the first five on its council, may go on from round 10.
-    fn may_go_on(stable: &[(u32, u64)]) -> bool {
+    /// Whether a run whose first five stations sit on its council may go on from round 10. Each answer is
+    /// a station, its round and its stable round.
+    fn may_go_on(stations: u8, answers: &[(u32, u64, u64)]) -> bool {
         let station = |index: u8| Station {
             name: index.to_string(),
             key: PublicKey([index; 32]),
@@ -118,17 +121,37 @@ mod tests {
             link_mbit: 1.0,
             trust: Trust::Full,
         };
-        let (roster, council) =
-            (Roster((0..7).map(station).collect()), [0, 1, 2, 3, 4].map(StationId));
-        let stable = stable.iter().map(|(id, round)| (StationId(*id), Round(*round))).collect();
-        check_nothing_is_lost((&roster, &council), Round(10), &stable).is_ok()
+        let roster = Roster((0..stations).map(station).collect());
+        let settings = Settings::new(&[0.0], &[[1, 1]], &roster, Rate::Sgd(0.1), 60.0);
+        let genesis = Genesis::new(String::new(), settings, roster, &[0.0], |_| true);
+        let council = (0..5).map(StationId).collect();
+        let metadata = Metadata { council, ..Chain::found(&genesis).metadata().clone() };
+        let status = |&(_, round, stable): &(u32, u64, u64)| Status {
+            round: Round(round),
+            stable: Round(stable),
+            ..Status::default()
+        };
+        let statuses: Vec<_> = answers.iter().map(status).collect();
+        let answers = answers.iter().map(|(id, ..)| StationId(*id)).zip(&statuses).collect();
+        check_nothing_is_lost(&metadata, (0, Round(10)), &answers).is_ok()
     }
 
     #[test]
     fn recovery_waits_while_a_stable_round_may_be_out_of_reach() {
-        assert!(may_go_on(&[(0, 8), (1, 8), (2, 10), (5, 8)]));
-        assert!(!may_go_on(&[(0, 8), (1, 8), (2, 11), (5, 8)]));
-        assert!(!may_go_on(&[(0, 8), (1, 8), (5, 8)]));
-        assert!(may_go_on(&[(5, 8), (6, 8)]));
+        assert!(may_go_on(7, &[(0, 10, 8), (1, 10, 8), (2, 10, 10), (5, 10, 8)]));
+        assert!(!may_go_on(7, &[(0, 10, 8), (1, 10, 8), (2, 12, 11), (5, 10, 8)]));
+        assert!(!may_go_on(7, &[(0, 10, 8), (1, 10, 8), (5, 10, 8)]));
+        assert!(may_go_on(7, &[(5, 10, 8), (6, 10, 8)]));
+    }
+
+    #[test]
+    fn silent_members_that_could_have_given_receipts_by_themselves_stop_it() {
+        assert!(!may_go_on(5, &[(0, 10, 8), (1, 10, 8)]));
+        assert!(!may_go_on(6, &[(0, 10, 8), (5, 10, 8)]));
+    }
+
+    #[test]
+    fn so_does_a_station_that_has_later_seals_and_no_model() {
+        assert!(!may_go_on(7, &[(0, 10, 8), (1, 10, 8), (2, 12, 8), (5, 10, 8)]));
     }
 }

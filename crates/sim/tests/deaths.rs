@@ -1,0 +1,76 @@
+//! Stations that die for good, and the ordinary faults that follow.
+
+use relaywood_proto::{MS, Micros, SECOND, StationId};
+use relaywood_sim::{Fault, Harm, Loss, Scenario, Target, World};
+
+const RESTART: Harm = Harm::Crash { loss: Loss::Unsynced, silent: false };
+/// No test runs for this long.
+const FOR_GOOD: Micros = 3600 * SECOND;
+
+/// The first stations have the seats, and station 0 leads.
+fn cluster(stations: u32, seats: u32) -> World {
+    let mut scenario = Scenario { calm_at: FOR_GOOD, ..Scenario::quiet(stations, 1) };
+    (scenario.settings.council_size, scenario.settings.round_ms) = (Some(seats), Some(250));
+    let mut world = World::new(scenario);
+    world.run_until(5 * SECOND).unwrap();
+    assert_eq!(world.resolve(&Target::Leader), [StationId(0)]);
+    world
+}
+
+fn strike(world: &mut World, stations: &[u32], span: Micros, harm: Harm) {
+    let target = Target::Stations(stations.iter().copied().map(StationId).collect());
+    world.inject(Fault { at: world.now(), span, target, harm }).unwrap();
+}
+
+fn wait(world: &mut World, span: Micros) {
+    world.run_until(world.now() + span).unwrap();
+}
+
+/// Whether a round that is yet to be sealed is stable at every living station, this much later.
+fn gives_receipts_within(world: &mut World, span: Micros) -> bool {
+    let last = world.record().round();
+    wait(world, span);
+    world.nodes().all(|(_, node)| node.status().stable > last + 1)
+}
+
+#[test]
+fn one_death_and_one_restart_do_not_stop_a_council_that_has_stations_outside_it() {
+    for (stations, restarted) in [(4, &[2][..]), (7, &[2]), (7, &[0]), (7, &[0, 2, 3, 4, 5, 6])] {
+        let mut world = cluster(stations, 3);
+        strike(&mut world, &[1], FOR_GOOD, RESTART);
+        wait(&mut world, 2 * SECOND);
+        strike(&mut world, restarted, 500 * MS, RESTART);
+        assert!(gives_receipts_within(&mut world, 15 * SECOND), "{restarted:?} of {stations}");
+    }
+}
+
+#[test]
+fn nor_one_on_which_every_trusted_station_sits() {
+    for restarted in [&[2][..], &[0], &[0, 2]] {
+        let mut world = cluster(3, 3);
+        strike(&mut world, &[1], FOR_GOOD, RESTART);
+        wait(&mut world, 7 * SECOND);
+        strike(&mut world, restarted, 500 * MS, RESTART);
+        assert!(gives_receipts_within(&mut world, 10 * SECOND), "{restarted:?}");
+    }
+}
+
+#[test]
+fn a_member_that_lost_its_vote_while_it_was_away_gets_it_back() {
+    let mut world = cluster(3, 3);
+    strike(&mut world, &[1], 40 * SECOND, RESTART);
+    wait(&mut world, 45 * SECOND);
+    assert!(world.nodes().all(|(_, node)| node.status().voting));
+    assert_eq!(world.record().tally().council_changes, 0);
+}
+
+/// The two voters lose a disk. One log of two is not enough, but the third seat's makes it so.
+#[test]
+fn a_member_that_lost_its_vote_makes_up_for_an_empty_disk() {
+    let mut world = cluster(3, 3);
+    strike(&mut world, &[1], 20 * SECOND, RESTART);
+    wait(&mut world, 10 * SECOND);
+    strike(&mut world, &[2], 500 * MS, Harm::Crash { loss: Loss::Everything, silent: false });
+    assert!(!gives_receipts_within(&mut world, 9 * SECOND));
+    assert!(gives_receipts_within(&mut world, 15 * SECOND));
+}

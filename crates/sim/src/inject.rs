@@ -184,17 +184,22 @@ impl World {
         if !self.record.has_sat(id) {
             return true;
         }
-        let mut damaged = std::mem::take(&mut self.damaged);
-        damaged.retain(|id, round| {
-            let status = self.node(*id).map(|node| node.status());
-            !status
-                .is_some_and(|status| status.voting || !status.member && status.round > *round + 8)
-        });
-        let allowed = self.has_had_three_voters && damaged.keys().all(|other| *other == id);
+        Vec::from_iter(self.damaged.keys().copied())
+            .into_iter()
+            .for_each(|id| self.note_recovery(id));
+        let allowed = self.has_had_three_voters && self.damaged.keys().all(|other| *other == id);
         if allowed {
-            damaged.insert(id, self.record.round());
+            self.damaged.insert(id, self.record.round());
         }
-        self.damaged = damaged;
         allowed
+    }
+
+    /// A station that lost its disk has recovered once it votes, or has gone on for a while without a seat.
+    pub(crate) fn note_recovery(&mut self, id: StationId) {
+        let Some((round, node)) = self.damaged.get(&id).zip(self.node(id)) else { return };
+        let status = node.status();
+        if status.voting || !status.member && status.round > *round + 8 {
+            self.damaged.remove(&id);
+        }
     }
 }

@@ -11,6 +11,7 @@
 //! assert!(tally.accepted > 0);
 //! ```
 
+mod absence;
 mod agenda;
 mod attack;
 mod branches;

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use rand::SeedableRng;
 use relaywood_proto::{File, Genesis, Micros, Node, Round, StationId, founding_writes};
 
+use crate::absence::Answers;
 use crate::agenda::{Action, Agenda};
 use crate::attack::Plot;
 use crate::check::{self, Checked, Checker};
@@ -31,6 +32,7 @@ pub struct World {
     pub(crate) ambushes: Vec<Fault>,
     /// Stations whose votes went with their disks, each with the newest round at the time.
     pub(crate) damaged: BTreeMap<StationId, Round>,
+    pub(crate) answers: Answers,
     pub(crate) has_had_three_voters: bool,
     pub(crate) plot: Plot,
     pub(crate) transcript: Option<Transcript>,
@@ -68,6 +70,7 @@ impl World {
             checkers: check::all(&scenario),
             ambushes: Vec::new(),
             damaged: BTreeMap::new(),
+            answers: Answers::default(),
             has_had_three_voters: genesis.council.len() >= 3,
             plot: Plot::default(),
             transcript: None,
@@ -184,6 +187,7 @@ impl World {
         if let Some(watcher) = &mut self.watcher {
             watcher(now, station, &happening);
         }
+        self.watch_for_absence(station, &happening);
         self.record.enter(now, station, &happening)?;
         let record = &self.record;
         self.checkers.iter_mut().try_for_each(|checker| checker.see(record, station, &happening))

@@ -74,3 +74,16 @@ fn a_member_that_lost_its_vote_makes_up_for_an_empty_disk() {
     assert!(!gives_receipts_within(&mut world, 9 * SECOND));
     assert!(gives_receipts_within(&mut world, 15 * SECOND));
 }
+
+/// 0 and 1 alone have the last seals. 1 forgets them, and 0 is away for less than the council's patience.
+#[test]
+fn a_bare_majority_first_waits_for_the_member_that_may_have_more() {
+    let mut world = cluster(7, 3);
+    strike(&mut world, &[0, 1], 2 * SECOND, Harm::Partition { inward: true, outward: true });
+    strike(&mut world, &[2], 2 * SECOND, RESTART);
+    wait(&mut world, 2 * SECOND - MS);
+    strike(&mut world, &[0], 4 * SECOND, RESTART);
+    strike(&mut world, &[1], MS, Harm::Crash { loss: Loss::Everything, silent: false });
+    assert!(gives_receipts_within(&mut world, 15 * SECOND));
+    assert_eq!(world.record().tally().abandoned, 0);
+}

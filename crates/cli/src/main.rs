@@ -13,6 +13,7 @@ mod status;
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
+use relaywood_station::monitor::{STDERR, STDOUT};
 
 /// Train one model on many uneven, unreliable machines, with no central server.
 #[derive(Parser)]
@@ -54,6 +55,8 @@ fn main() -> ExitCode {
         Command::Ledger(command) => command.run(),
         Command::History(command) => command.run(),
     };
+    STDOUT.flush();
+    STDERR.flush();
     outcome.unwrap_or_else(|error| {
         eprintln!("error: {}", format!("{error:#}").trim_end());
         ExitCode::from(2)

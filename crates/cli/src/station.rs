@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use relaywood_station::deploy::{Card, Folder, Local};
+use relaywood_station::monitor::STDOUT;
 use relaywood_station::{Error, Station, Status};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
@@ -17,6 +18,11 @@ const LOOK_EVERY: Duration = Duration::from_millis(50);
 const PROGRESS_EVERY: Duration = Duration::from_secs(10);
 /// Stations start in any order, so a failure to join is news only after this long.
 const COMPLAIN_AFTER: Duration = Duration::from_secs(3);
+
+/// `println!` for a running station, which must not stop for a pipe that nobody reads.
+macro_rules! say {
+    ($($words:tt)*) => { STDOUT.put((format!($($words)*) + "\n").as_bytes()) };
+}
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -125,7 +131,7 @@ impl Run {
         }
         let is_interrupted = || interrupted.load(Ordering::Relaxed);
         let station = Station::start(folder.config()?)?;
-        println!("Station {} of run '{}' has started.", station.id(), folder.genesis().name);
+        say!("Station {} of run '{}' has started.", station.id(), folder.genesis().name);
 
         let (mut trainer, mut progress) = (station.trainer(), Progress::new());
         while !is_interrupted() {
@@ -154,7 +160,7 @@ impl Run {
         let halted = station.status()?.node.halted;
         station.stop()?;
         halted.map_or(Ok(()), |cause| Err(Error::Halted(cause)))?;
-        println!("Stopped. The same command resumes.");
+        say!("Stopped. The same command resumes.");
         Ok(())
     }
 }
@@ -167,14 +173,14 @@ fn conclude(
 ) -> Result<()> {
     let undrained = station.inspect(|node| crate::output::undrained_in(node.chain().metadata()))?;
     let model = folder.conclude(station, is_interrupted)?;
-    undrained.inspect(|warning| println!("{warning}"));
+    undrained.inspect(|warning| say!("{warning}"));
     if let waiting @ 1.. = status.node.waiting {
-        println!("The run closed before {waiting} of this station's updates could be sealed.");
+        say!("The run closed before {waiting} of this station's updates could be sealed.");
     }
     if let unstable @ 1.. = status.node.unstable {
-        println!("The model has {unstable} of this station's updates that got no receipt in time.");
+        say!("The model has {unstable} of this station's updates that got no receipt in time.");
     }
-    println!("The run has closed. Its final model is in {}", model.display());
+    say!("The run has closed. Its final model is in {}", model.display());
     Ok(())
 }
 
@@ -208,7 +214,7 @@ impl Progress {
                 () if node.over => "waiting for the run to close",
                 () => "in step",
             };
-            println!("Round {}: {doing}; {steps} steps, {accepted} updates accepted", node.round);
+            say!("Round {}: {doing}; {steps} steps, {accepted} updates accepted", node.round);
         }
     }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
+use std::io::Write;
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
@@ -324,5 +325,19 @@ fn a_gradient_that_overflows_is_left_out_and_its_station_carries_on() {
     site.start("ash");
     site.wait_for("a warning", || site.log("ash").contains("this step was left out"));
     site.wait_for("its report of progress", || site.log("ash").contains("0 steps"));
+    site.stop("ash");
+}
+
+#[test]
+fn a_station_trains_and_stops_though_nobody_reads_its_log() {
+    let mut site = Site::found(&["ash"], &[], "1h");
+    let (_unread, pipe) = std::io::pipe().unwrap();
+    let mut filler = pipe.try_clone().unwrap();
+    std::thread::spawn(move || filler.write_all(&vec![b'\n'; 8 << 20]));
+    let mut command = site.command("run ash --invitation op/invitation --data data --log debug");
+    let child = command.stdout(pipe.try_clone().unwrap()).stderr(pipe).spawn();
+    site.running.insert("ash", child.unwrap());
+    fs::write(site.path("ash.log"), "").unwrap();
+    site.see_training(&["ash"]);
     site.stop("ash");
 }

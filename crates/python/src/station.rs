@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use pyo3::prelude::*;
 use relaywood_proto::{Genesis, Node, UpdateId, Verdict};
 use relaywood_station::deploy::{Architecture, Folder};
-use relaywood_station::monitor::{LevelFilter, log_to_stderr};
+use relaywood_station::monitor::{LevelFilter, STDERR, log_to_stderr};
 use relaywood_station::{self as station, Receipt, Trainer};
 
 use crate::tensors::{Flat, Readable, Sink, Source, Writable};
@@ -150,7 +150,9 @@ impl Station {
     }
 
     fn stop(&self, py: Python) -> PyResult<()> {
-        py.detach(|| self.station.stop()).map_err(raise)
+        let stopped = py.detach(|| self.station.stop());
+        py.detach(|| STDERR.flush());
+        stopped.map_err(raise)
     }
 }
 

@@ -6,11 +6,13 @@ use relaywood_proto::{Event, Micros, SECOND, Verdict};
 use tracing::{debug, error, info, warn};
 pub use tracing_subscriber::filter::LevelFilter;
 
+use super::STDERR;
 use crate::shared::Shared;
 
-/// Writes the process's log lines to standard error, unless they already go somewhere.
+/// Writes the process's log lines to standard error, unless they already go somewhere. Flush
+/// [`STDERR`] before the process ends.
 pub fn log_to_stderr(level: LevelFilter, as_json: bool) {
-    let lines = tracing_subscriber::fmt().with_writer(stderr).with_max_level(level);
+    let lines = tracing_subscriber::fmt().with_writer(|| &STDERR).with_max_level(level);
     // A log that cannot be written must not stop a station.
     let lines = lines.with_target(false).log_internal_errors(false);
     let started = if as_json {

@@ -27,6 +27,10 @@ fn identity(station: u32) -> Identity {
 
 impl Run {
     fn found(stations: u32) -> Run {
+        Run::found_with(stations, |_| {})
+    }
+
+    fn found_with(stations: u32, adjust: impl FnOnce(&mut Settings)) -> Run {
         let ports: Vec<_> = (0..stations).map(|_| TcpListener::bind("127.0.0.1:0")).collect();
         let entries = (0..).zip(ports).map(|(i, port)| proto::Station {
             name: format!("station-{i}"),
@@ -37,8 +41,9 @@ impl Run {
             trust: Trust::Full,
         });
         let (roster, weights) = (Roster(entries.collect()), [1.0; PARAMETERS]);
-        let settings =
+        let mut settings =
             Settings::new(&weights, &[[weights.len(), 1]], &roster, Rate::Sgd(0.05), 600.0);
+        adjust(&mut settings);
         let genesis = Genesis::new("test".to_owned(), settings, roster, &weights, |_| true);
         let run = Run { folder: tempfile::tempdir().unwrap(), genesis: Arc::new(genesis) };
         for i in 0..stations {
@@ -279,4 +284,21 @@ fn the_health_check_says_why_a_station_is_alone_and_its_port_is_freed() {
     wait_for("good health", || ask("GET /health").contains(" 200 ").then_some(()));
     first.stop().unwrap();
     assert!(TcpListener::bind(&address).is_ok());
+}
+
+#[test]
+fn the_health_check_fails_while_rounds_are_sealed_and_none_becomes_stable() {
+    let run = Run::found_with(3, |settings| settings.council_size = Some(1));
+    let leader = run.genesis.council[0].0;
+    let mut config = run.config(leader);
+    config.monitor = Monitoring::At("127.0.0.1:0".to_owned());
+    let alone = [Station::start(config).unwrap()];
+    let address = alone[0].monitor_url().unwrap().replace("http://", "");
+    let says = |words| {
+        train(&alone, 1);
+        ask(&address, "GET /health").contains(words).then_some(())
+    };
+    wait_for("the alarm", || says("no round has become stable"));
+    let _other = run.start((leader + 1) % 3);
+    wait_for("good health", || says(" 200 "));
 }

@@ -24,6 +24,7 @@ use parking_lot::Mutex;
 use relaywood_proto::{Event, Genesis, Incarnation, MS, Micros, SECOND, StationId};
 use tokio::sync::oneshot;
 
+use self::health::Stability;
 use self::hosts::Hosts;
 pub(crate) use self::log::Logger;
 pub use self::log::{LevelFilter, log_to_stderr};
@@ -62,6 +63,7 @@ struct Sources {
     hosts: Hosts,
     meters: Meters,
     refusals: Mutex<RecentRefusals>,
+    stability: Mutex<Stability>,
     latest_overview: Mutex<Option<(Instant, Bytes)>>,
 }
 
@@ -71,6 +73,7 @@ impl Sources {
         self.meters.note(now, event);
         if let Event::Applied { seal, manifest, .. } = event {
             self.refusals.lock().note(now, seal, manifest);
+            self.stability.lock().note(now, seal);
         }
     }
 }
@@ -97,6 +100,7 @@ impl Monitor {
             hosts: Hosts::new(config, me),
             meters: Meters::new(config.genesis.settings.layout.fragments),
             refusals: Mutex::default(),
+            stability: Mutex::default(),
             latest_overview: Mutex::default(),
         });
         let (mut observer, ours) = (config.observer.take(), sources.clone());

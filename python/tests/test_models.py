@@ -1,5 +1,6 @@
 """Whatever a model is made of, the stations end with the same one, and it has learnt."""
 
+import shutil
 import subprocess
 import sys
 import time
@@ -158,6 +159,25 @@ def test_each_group_moves_at_its_own_rate(start):
     train_together(stations, lambda model, _: -sum(vector.sum() for vector in model))
     quick, slow = stations[0][0]
     assert (quick / slow).tolist() == pytest.approx([10] * 4, rel=0.01)
+
+
+def test_a_rate_given_at_the_founding_leaves_the_optimizer_and_its_decay(tmp_path, command):
+    def build():
+        model = nn.ParameterList([torch.ones(4)])
+        return model, torch.optim.AdamW(model.parameters(), lr=1e-6, weight_decay=0.5)
+
+    [folder] = relaywood.found_locally(*build(), tmp_path, stations=1, planned_s=600)
+    shutil.rmtree(folder / "state")
+    for path in folder.glob("*"):
+        if path.name not in ("key", "card.toml", "station.toml"):
+            path.rename(tmp_path / path.name)
+    found = ["found", "again", folder / "card.toml", "--weights", "start.safetensors"]
+    subprocess.run([command, *found, "--duration=3s", "--rate=0.01"], cwd=tmp_path, check=True)
+    subprocess.run([command, "join", folder, "again/invitation"], cwd=tmp_path, check=True)
+    model, inner = build()
+    with relaywood.Optimizer(model, inner, folder) as optimizer:
+        train_together([(model, optimizer)], lambda model, _: (model[0][0] - 2).square())
+    assert model[0][1] < 0.999, "only AdamW's decay moves a value that has no gradient"
 
 
 def test_every_difference_from_the_run_is_named(tmp_path):

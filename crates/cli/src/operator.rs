@@ -95,8 +95,8 @@ pub struct Found {
     /// How long training is meant to take, as in "10d" or "90s". The rate falls towards the end
     #[arg(long, value_parser = humantime::parse_duration)]
     duration: Duration,
-    /// The rate that suits synchronous SGD with momentum 0.9 on this task [default: the one that the
-    /// weights' file names, or 0.1 for the built-in MLP]
+    /// The learning rate, for the optimiser that the weights' file names, or else for synchronous SGD
+    /// with momentum 0.9 [default: the file's own, or 0.1 for the built-in MLP]
     #[arg(long)]
     rate: Option<f32>,
     /// A name for people [default: the folder's]
@@ -160,7 +160,7 @@ impl Found {
             name: self.name.clone().unwrap_or(folder_name),
             stations: self.cards.load()?,
             weights: self.weights.clone().map_or_else(|| self.write_mlp(scratch.path()), Ok)?,
-            sgd_rate: self.rate.or(self.weights.is_none().then_some(0.1)),
+            rate: self.rate.or(self.weights.is_none().then_some(0.1)),
             planned_s: self.duration.as_secs_f32(),
         };
         let operator = Operator::found(folder, founding, |settings| {

@@ -37,7 +37,7 @@ fn found(
         homes.push(home);
     }
     let founding =
-        Founding { name: "local".to_owned(), stations, weights, sgd_rate: None, planned_s };
+        Founding { name: "local".to_owned(), stations, weights, rate: None, planned_s };
     let operator = Operator::found(&folder.join("operator"), founding, |settings| {
         settings.quant_step = quant_step
     })?;

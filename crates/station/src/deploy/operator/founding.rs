@@ -20,8 +20,9 @@ pub struct Founding {
     pub stations: Vec<Station>,
     /// A safetensors file of the model's first weights.
     pub weights: PathBuf,
-    /// The rate that suits synchronous SGD with momentum 0.9, unless the file gives a rate.
-    pub sgd_rate: Option<f32>,
+    /// A rate in place of the file's, for the file's optimiser. SGD's, which a file that names no
+    /// optimiser gets, is for a momentum of 0.9.
+    pub rate: Option<f32>,
     /// How long training is meant to take.
     pub planned_s: f32,
 }
@@ -37,10 +38,14 @@ impl Operator {
         if Invitation::is_in(&folder) {
             return Err(Error::bad_file(path, "a run has been founded here: use another folder"));
         }
-        let Founding { name, stations, weights: start, sgd_rate, planned_s } = founding;
+        let Founding { name, stations, weights: start, rate, planned_s } = founding;
         let (architecture, weights) = Architecture::load(&start)?;
         let no_rate = || Error::bad_file(&start, "it names no learning rate: give one");
-        let rate = sgd_rate.map(Rate::Sgd).or(architecture.rate).ok_or_else(no_rate)?;
+        let kind = match architecture.rate {
+            Some(Rate::Adam(_)) => Rate::Adam,
+            Some(Rate::Sgd(_)) | None => Rate::Sgd,
+        };
+        let rate = rate.map(kind).or(architecture.rate).ok_or_else(no_rate)?;
         if ![rate.value(), planned_s].iter().all(|value| *value > 0.0 && value.is_finite()) {
             return Err(Error::Refused("the rate and the duration must be above zero".to_owned()));
         }

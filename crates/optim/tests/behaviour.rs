@@ -132,18 +132,20 @@ fn nothing_shrinks_unless_the_user_asks() {
 
 #[test]
 fn each_tensor_has_its_own_share_of_the_rate_and_its_own_weight_decay() {
-    let after = |rate_share, weight_decay, gradient: f32| {
+    let after = |rate_share, weight_decay, has_gradient: fn(usize) -> bool| {
         let groups = vec![Group { rate_share, weight_decay }];
         let mut run = Run::new(Optimizer { rate: Rate::Adam(1e-3), groups });
-        run.train(0.01, |_, _| gradient);
+        run.train(0.01, |at, _| f32::from(has_gradient(at)));
         (0.5 - run.params.weights()[0], 0.5 - run.params.weights()[27])
     };
-    let ((full, bias), (half, same_bias)) = (after(1.0, 0.0, 1.0), after(0.5, 0.0, 1.0));
+    let ((full, bias), (half, same_bias)) = (after(1.0, 0.0, |_| true), after(0.5, 0.0, |_| true));
     assert!((half / full - 0.5).abs() < 0.01 && (bias / same_bias - 1.0).abs() < 0.01);
 
     // AdamW moves a weight by a fifth of its rate, and takes rate × decay of it away.
-    let (shrunk, untouched) = after(1.0, 0.1, 0.0);
-    assert!((shrunk / (0.5 * 0.1 * full / 0.2) - 1.0).abs() < 0.02 && untouched == 0.0, "{shrunk}");
+    let (shrunk, untouched) = after(1.0, 0.1, |at| at == 7 || at == 24);
+    let expected = 0.5 * (1.0 - (-0.1 * full / 0.2).exp());
+    assert!((shrunk / expected - 1.0).abs() < 0.02 && untouched == 0.0, "{shrunk} for {expected}");
+    assert_eq!(after(1.0, 0.1, |at| at == 24).0, 0.0, "a tensor with no gradient has decayed");
 }
 
 #[test]

@@ -117,6 +117,8 @@ class Witness:
         self.mirror.mkdir()
         self.older = set(self._records())
         self.copied: dict[Path, int] = {}
+        #: The outbox's inode, and when it was last seen to have it.
+        self.outbox: tuple[int, float] | None = None
         self.notes = (self.mirror / "notes").open("a", buffering=1)
         (self.folder / "state" / "monitor").unlink(missing_ok=True)
         if station.client == "builtin":
@@ -151,9 +153,22 @@ class Witness:
                 with path.open("rb") as source, (self.mirror / path.name).open("ab") as copy:
                     source.seek(copied)
                     self.copied[path] = copied + copy.write(source.read())
+        self._watch_outbox()
         if status is not None:
             self._note("exit", status)
         return status is None
+
+    def _watch_outbox(self) -> None:
+        """Notes each compaction, with how long ago it had yet to happen. The docs say that the
+        record is synced first."""
+        looked_s = time.monotonic()
+        try:
+            inode = (self.folder / "state" / "outbox").stat().st_ino
+        except OSError:
+            return
+        if self.outbox and self.outbox[0] != inode:
+            self._note("compacted", time.monotonic() - self.outbox[1])
+        self.outbox = inode, looked_s
 
     def scrape(self) -> None:
         """Notes the station's metrics, as its owner's monitoring would."""

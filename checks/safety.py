@@ -137,11 +137,11 @@ def receipts_are_final(run: Run) -> Finding:
     stable = list(accumulate((seal["stable"] for seal in run.seals.values()), max))
     first_had_s = run.arrivals.min(axis=0)
     for story, arrivals in zip(run.stories, run.arrivals, strict=True):
-        cuts_s = [fault.begin_s for fault in run.faults_on(story["number"], {"power", "replace"})]
+        uncopied = _uncopied_spans(run, story)
         for at_s, name, *_ in _verdicts_told(story):
             if verdict := run.verdicts.get(name):
                 # The power may go before the station's last seals are copied, so others' stand in.
-                heard_s = first_had_s if any(abs(at_s - s) < ONSET_S for s in cuts_s) else arrivals
+                heard_s = first_had_s if any(a < at_s < b for a, b in uncopied) else arrivals
                 at = bisect_left(stable, verdict.round)
                 is_stable = at < len(rounds) and heard_s[rounds[at]] <= at_s + SAME_MOMENT_S
                 found.require(is_stable, f"{name} had its receipt before its seal was stable")
@@ -149,6 +149,17 @@ def receipts_are_final(run: Run) -> Finding:
     waits_s.sort()
     found.figures = {"told": len(waits_s), "median_wait_s": waits_s and waits_s[len(waits_s) // 2]}
     return found
+
+
+def _uncopied_spans(run: Run, story: dict) -> list[tuple[float, float]]:
+    """At each power cut, the moment between the station's last copied line and its end."""
+    copied_s = [line[0] for line in story["metadata"] + story["settled"]]
+    copied_s += [update[1] for update in story["accepted"]]
+    spans = []
+    for fault in run.faults_on(story["number"], {"power", "replace"}):
+        first_s, last_s = fault.begin_s - ONSET_S, fault.begin_s + ONSET_S
+        spans.append((max([first_s, *(at_s for at_s in copied_s if at_s < last_s)]), last_s))
+    return spans
 
 
 def sums(run: Run) -> Finding:
@@ -273,11 +284,25 @@ def metadata_kept(run: Run) -> Finding:
             shown |= {(life["incarnation"], k) for k in {*range(life["last_sequence"] + 1)} - gaps}
         found.require(shown == sealed[account["station"]], f"{account['name']} has other gaps")
     for story in run.stories:
-        wiped_s = max((fault.end_s for fault in run.disk_losses(story["number"])), default=0)
+        wiped_s = max((f.end_s for f in run.faults_on(story["number"], {"replace"})), default=0)
         for name in story["unrecorded"]:
             is_wiped = wiped_s and (run.updates[name].at_s or 0) < wiped_s
-            found.require(is_wiped, f"{name} is missing from its origin's own record")
+            is_excused = is_wiped or _was_unsynced(run, story, name)
+            found.require(is_excused, f"{name} is missing from its origin's own record")
     return found
+
+
+def _was_unsynced(run: Run, story: dict, name: str) -> bool:
+    """Whether an update's line came after the record's last sync, when a power cut took the outbox
+    too. The record is synced before each compaction, and a cut takes only the end of a file."""
+    lines = [u for u in story["accepted"] + story["recovered"] if u[0] == name]
+    _, at_s, *_, life = max(lines, key=lambda update: update[1])
+    later = {u[0] for u in story["accepted"] if u[-1] == life and u[1] > at_s}
+    notes = story["lives"][life]["notes"]
+    synced_s = max((note[0] - note[2] for note in notes if note[1] == "compacted"), default=0)
+    faults = (fault for fault in run.faults if story["number"] in fault.old_disks)
+    is_cut = any(at_s < fault.begin_s + ONSET_S for fault in faults)
+    return is_cut and at_s > synced_s - ONSET_S and later <= set(story["unrecorded"])
 
 
 def norm_bound(run: Run) -> Finding:

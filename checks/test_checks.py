@@ -157,6 +157,20 @@ def a_receipt_comes_with_the_seal(run):
     trainer_diary(run).append([at_s, "receipt", seal["full"][-1], "applied", seal["round"], None])
 
 
+@caught_by(safety.receipts_are_final, "before its seal was stable")
+def an_early_receipt_is_blamed_on_a_power_cut(run):
+    """Others had heard that the seal was stable, and this station went on writing its record."""
+    story, seal = run.stories[-1], busy_seal(run)
+    at_s = run.stories[0]["metadata"][-1][0] + 1
+    for line in story["metadata"]:
+        line[0] += 1000
+    story["settled"].append([at_s, seal["full"][-1], seal["round"], "full", None])
+    run.faults.append(Fault("the cut", "power", [run.machine_of(story["number"])], at_s, at_s + 5))
+    # Every other receipt is made as late as the seals, so that only this one is early.
+    for line in story["settled"][:-1] + [e for life in story["lives"] for e in life["diary"]]:
+        line[0] += 1000
+
+
 @caught_by(safety.backlogs, "claims a backlog")
 def a_backlog_is_made_up(run):
     run.stories[0]["accepted"][20][5] = 10**5
@@ -207,6 +221,37 @@ def the_ledger_hides_a_gap(run):
 @caught_by(safety.metadata_kept, "own record")
 def a_record_forgets_an_update(run):
     run.stories[0]["unrecorded"].append(run.stories[0]["accepted"][0][0])
+
+
+def lose_lines(run: Run, lost: slice) -> list:
+    """Gives station 0 an old disk, and takes some of its first life's updates out of its record."""
+    story = run.stories[0]
+    first_life = [update for update in story["accepted"] if update[-1] == 0]
+    story["recovered"].clear()
+    story["unrecorded"] += [update[0] for update in first_life[lost]]
+    notes = story["lives"][0]["notes"]
+    notes[:] = [note for note in notes if note[1] != "compacted"]
+    end_s = first_life[-1][1]
+    run.faults.append(Fault("the blackout", "power", [0], end_s, end_s + 5, old_disks=[0]))
+    return first_life[lost]
+
+
+@caught_by(safety.metadata_kept, "own record")
+def a_hole_in_the_record_is_blamed_on_an_old_disk(run):
+    lose_lines(run, slice(3, 4))
+
+
+@caught_by(safety.metadata_kept, "own record")
+def a_line_that_was_synced_is_blamed_on_an_old_disk(run):
+    first, *_ = lose_lines(run, slice(3, None))
+    run.stories[0]["lives"][0]["notes"].append([first[1] + 1.2, "compacted", 0.05])
+
+
+def test_an_old_disk_excuses_the_lines_since_the_last_sync(run: Run) -> None:
+    doctored = replace(run, **{f.name: copy.deepcopy(getattr(run, f.name)) for f in fields(run)})
+    first, *_ = lose_lines(doctored, slice(3, None))
+    doctored.stories[0]["lives"][0]["notes"].append([first[1], "compacted", 0.05])
+    assert safety.metadata_kept(doctored).breaches == []
 
 
 @caught_by(safety.norm_bound, "a step moved")

@@ -119,6 +119,14 @@ Everything above is of older code. These are from `d944a05`, `2433a6a` and two s
     They now stop at the planned end. The pass on `d944a05` keeps both with or without this.
   - `faults_bit` found no down-weighted update. It was left alone, and the second short pass has one more cut.
 
+- A review found two of those changes too loose, and both were narrowed. Each has a doctoring that the loose form misses.
+  - `receipts_are_final` lets other stations' seals stand in only for a receipt that came *after the station's last copied line*. A
+    `settled` line is itself copied, so it is never excused.
+  - `metadata_kept` excuses a line at a station with an old disk only if it came after the record's last sync, and no later line of
+    that life survived. A sync cannot be seen from outside, but the docs promise one before each compaction of the outbox, so the witness
+    now notes when that file is replaced. A second is allowed between the two. The large passes have not been judged again, as their
+    evidence lacks those notes.
+
 The seed, the workload and the limits were never changed. The first schedule's exact times had not been kept,
 so the second was rebuilt from its faults and their lengths. It adds a slow disk under the leader, aims
 four faults at the leader, and makes the leader's power cut silent. One start of the first was abandoned

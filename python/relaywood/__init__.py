@@ -13,7 +13,7 @@
 
 from ._founding import found_locally, save
 from ._model import average_buffers
-from ._native import Error, MismatchError
+from ._native import Error, MismatchError, UnsupportedError
 from ._news import Receipt, Status, UpdateId
 from ._optimizer import Optimizer
 
@@ -23,6 +23,7 @@ __all__ = [
     "Optimizer",
     "Receipt",
     "Status",
+    "UnsupportedError",
     "UpdateId",
     "average_buffers",
     "found_locally",

@@ -132,6 +132,9 @@ class Station:
     def finish(self, timeout_s: float) -> None:
         self.close()
 
+    def leave(self) -> None:
+        self.close()
+
     def close(self) -> None:
         self._lab.send(b"")
         _die()

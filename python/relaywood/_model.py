@@ -15,6 +15,8 @@ import safetensors.torch
 import torch
 from torch import Tensor, nn
 
+from ._habits import check_founding
+
 Array = npt.NDArray[Any]
 Location = str | os.PathLike[str]
 
@@ -34,11 +36,7 @@ class Model:
     """A module, with its tensors sorted into trained ones, frozen ones and buffers."""
 
     def __init__(self, module: nn.Module, optimizer: torch.optim.Optimizer) -> None:
-        if not isinstance(optimizer, torch.optim.SGD | torch.optim.Adam | torch.optim.AdamW):
-            kind = type(optimizer).__name__
-            raise TypeError(f"Relaywood stands in for SGD, Adam or AdamW, not {kind}")
-        if any(group.get("maximize") for group in optimizer.param_groups):
-            raise ValueError("Relaywood only minimises: negate the loss, and drop `maximize`")
+        check_founding(module, optimizer)
         self.module = module
         self.optimizer = optimizer
         #: Whether weight decay acts on the weights, as in AdamW, and not through the gradient.
@@ -60,8 +58,7 @@ class Model:
                 self.frozen[min(keys)] = parameter
             elif parameter.is_floating_point():
                 group = groups[parameter]
-                # A scheduler that was built first has already scaled `lr`.
-                rate = float(group.get("initial_lr", group["lr"]))
+                rate = float(group["lr"]) * (_reach(group) / _reach(optimizer.param_groups[0]))
                 decay = float(group["weight_decay"])
                 self.trained.append(Trained(sorted(keys), parameter, rate, decay))
             else:
@@ -195,6 +192,12 @@ def save_tensors(tensors: dict[str, Any], path: Location, notes: dict[str, str] 
     with open(draft, "rb") as file:
         os.fsync(file.fileno())
     os.replace(draft, path)
+
+
+def _reach(group: dict[str, Any]) -> float:
+    """How many times its rate SGD's momentum carries a gradient in the end."""
+    is_sgd = "dampening" in group and group["momentum"]
+    return float((1 - group["dampening"]) / (1 - group["momentum"])) if is_sgd else 1.0
 
 
 def _is_plain(tensor: Tensor) -> bool:

@@ -37,7 +37,7 @@ class Receipt:
 class Status:
     """How a station is doing. Counts are since it started."""
 
-    #: The newest sealed round that its model has had.
+    #: The newest sealed round that the weights in your model have had. Only `step()` moves it on.
     round: int
     #: The size of the roster.
     stations: int
@@ -47,6 +47,8 @@ class Status:
     connected: bool
     #: Whether all of its model is current.
     whole: bool
+    #: Whether the run has closed, so that its model is final.
+    closed: bool
     #: The stations that reach the run through this one.
     children: int
     steps: int

@@ -5,7 +5,6 @@ from __future__ import annotations
 import math
 import os
 import sys
-import warnings
 from collections.abc import Callable, Iterable, Iterator, Sized
 from contextlib import contextmanager
 from pathlib import Path
@@ -16,8 +15,9 @@ import torch
 from torch import Tensor, nn
 
 from . import _lab
+from ._habits import NEW_GROUP, Watch
 from ._model import Location, Model
-from ._native import Error
+from ._native import Error, UnsupportedError
 from ._news import Receipt, Status
 from ._station import Station
 
@@ -40,7 +40,7 @@ class Optimizer(torch.optim.Optimizer):
     ) -> None:
         self._model = Model(model, optimizer)
         super().__init__(optimizer.param_groups, optimizer.defaults)
-        self._rates: list[float] | None = [float(group["lr"]) for group in self.param_groups]
+        self._watch = Watch(self._model)
         self._station: Station | _lab.Station
         with _keeping_denormals():
             if _lab.connection:
@@ -49,6 +49,7 @@ class Optimizer(torch.optim.Optimizer):
                 self._station = Station(Path(folder), self._model)
             else:
                 raise Error("name this station's folder, as `folder=` or in $RELAYWOOD_STATION")
+        self._watch.remember_weights()
 
     def step(
         self, closure: Callable[[], Any] | None = None, *, loss: Tensor | float | None = None
@@ -58,17 +59,38 @@ class Optimizer(torch.optim.Optimizer):
         It never waits for the network. Afterwards every `.grad` is None. A step whose gradients are
         not all finite is left out, with a warning. The `loss` goes on the live page, corrects a slow
         station's gradient for its delay, and lets the run notice that it is diverging.
+
+        It raises `UnsupportedError`, and changes nothing, if the script has changed what only the
+        run may change, such as the weights or the rate.
         """
         if closure is not None:
             with torch.enable_grad():
                 loss = closure()
-        self._check_rates()
+        self._watch.check()
         gradients = [trained.parameter.grad for trained in self._model.trained]
         for trained in self._model.trained:
             trained.parameter.grad = None
         value = loss.item() if isinstance(loss, Tensor) else loss
-        self._station.step(gradients, math.nan if value is None else value)
+        try:
+            self._station.step(gradients, math.nan if value is None else value)
+        finally:
+            self._watch.remember_weights()
         return loss
+
+    def add_param_group(self, param_group: dict[str, Any]) -> None:
+        """Is refused, since a run's parameters are fixed when it is founded."""
+        if hasattr(self, "_watch"):
+            raise UnsupportedError(NEW_GROUP)
+        super().add_param_group(param_group)
+
+    def load_state_dict(self, state_dict: dict[str, Any]) -> None:
+        """Takes what `state_dict()` gave, and changes nothing: the optimiser's state belongs to
+        the run, and a station resumes from its folder. A state with momentum is refused."""
+        if state_dict["state"]:
+            raise UnsupportedError(
+                "load_state_dict cannot give a run another optimizer's momentum: leave the call out."
+                " A new run builds up its own, and a station resumes from its folder by itself"
+            )
 
     @property
     def running(self) -> bool:
@@ -104,11 +126,15 @@ class Optimizer(torch.optim.Optimizer):
         `TimeoutError`, and stays open.
         """
         self._station.finish(math.inf if timeout_s is None else timeout_s)
+        self._watch.remember_weights()
 
     def close(self) -> None:
-        """Leaves the run now. Starting again from the same folder resumes, and loses nothing that
-        was accepted. This also happens at exit, on Ctrl-C and on SIGTERM."""
-        self._station.close()
+        """Leaves the run. Starting again from the same folder resumes, and loses nothing that was
+        accepted. This also happens at exit, on Ctrl-C and on SIGTERM.
+
+        Once training is over, it first stays up to a minute, since the others need it to close.
+        """
+        self._station.leave()
 
     def __enter__(self) -> Self:
         return self
@@ -119,12 +145,10 @@ class Optimizer(torch.optim.Optimizer):
         error: BaseException | None,
         trace: TracebackType | None,
     ) -> None:
-        self.close()
-
-    def _check_rates(self) -> None:
-        if self._rates and self._rates != [group["lr"] for group in self.param_groups]:
-            self._rates = None
-            warnings.warn("the run has its own schedule: changes to lr do nothing", stacklevel=4)
+        if kind is None:
+            self.close()
+        else:
+            self._station.close()
 
 
 @contextmanager

@@ -2,15 +2,11 @@
 
 from __future__ import annotations
 
-import atexit
 import ctypes
 import json
 import logging
 import math
 import os
-import signal
-import sys
-import threading
 import time
 import warnings
 from collections.abc import Callable
@@ -20,7 +16,7 @@ from pathlib import Path
 from safetensors import SafetensorError
 from torch import Tensor
 
-from . import _native
+from . import _exit, _native
 from ._model import Model, Weights, as_array, save_tensors
 from ._news import Receipt, Status, UpdateId
 
@@ -33,6 +29,15 @@ SAVE_S = 60.0
 TRIM_S = 5.0
 #: After the run, a station stays this long, and up to `LINGER_S[1]` for children that are behind.
 LINGER_S = (3.0, 3600.0)
+#: The longest that a script which never calls `finish` stays for the close.
+STAY_S = 60.0
+#: So many gradients in a row that are not finite are no accident.
+MOST_LEFT_OUT = 100
+
+NO_LEADER = (
+    "there is no path to a leader. Most of the council must be up, so start again any stations that"
+    " have left, and have each call finish()"
+)
 
 log = logging.getLogger("relaywood")
 
@@ -52,8 +57,8 @@ class Station:
         self._trimmed_s = time.monotonic()
         self._submitting: Future[None] | None = None
         self._reading: _native.Reading | None = None
-        atexit.register(self.close)
-        _exit_on_sigterm()
+        self._left_out = 0
+        _exit.register(self)
         try:
             if self._buffers.exists():
                 model.restore_buffers(self._buffers)
@@ -95,7 +100,13 @@ class Station:
             trained.parameter.numel() if gradient is None else as_array(gradient)
             for trained, gradient in zip(self._model.trained, gradients, strict=True)
         ]
-        if not self._native.submit(reading, arrays, loss):
+        self._left_out = 0 if self._native.submit(reading, arrays, loss) else self._left_out + 1
+        if self._left_out >= MOST_LEFT_OUT:
+            raise _native.Error(
+                f"{self._left_out} gradients in a row held a NaN or an infinity, so the run learns"
+                " nothing from this station: look for missing values in its data, or for an overflow"
+            )
+        if self._left_out:
             warnings.warn("a gradient held a NaN or an infinity, and was left out", stacklevel=5)
 
     def _await_submission(self) -> None:
@@ -130,7 +141,8 @@ class Station:
             if now_s > start_s + timeout_s:
                 raise TimeoutError(f"gave up waiting for {what}: {self.status()}")
             if now_s > explained_s + EXPLAIN_S:
-                explained_s, trouble = now_s, self.status().trouble
+                explained_s, status = now_s, self.status()
+                trouble = status.trouble or (None if status.connected else NO_LEADER)
                 level = logging.WARNING if trouble else logging.INFO
                 log.log(level, "waiting for %s%s", what, f": {trouble}" if trouble else "")
             time.sleep(POLL_S)
@@ -151,18 +163,32 @@ class Station:
         self._await_submission()
         deadline_s = time.monotonic() + timeout_s
         self._wait("the run to close", self._read_final, timeout_s)
-        deadline_s = min(deadline_s, time.monotonic() + LINGER_S[1])
+        self._linger(min(deadline_s, time.monotonic() + LINGER_S[1]))
+        self.close()
+
+    def leave(self) -> None:
+        """Closes, but not just before the run does: that takes most of the council."""
+        try:
+            if os.getpid() == self._pid and not self._closed and self.status().progress >= 1:
+                deadline_s = time.monotonic() + STAY_S
+                self._wait("the run to close", lambda: self.status().closed, STAY_S)
+                self._linger(deadline_s)
+        except (TimeoutError, _native.Error) as error:
+            log.warning("leaving before the run has closed: %s", error)
+        finally:
+            self.close()
+
+    def _linger(self, deadline_s: float) -> None:
         time.sleep(LINGER_S[0])
         while self.status().children and time.monotonic() < deadline_s:
             time.sleep(POLL_S)
-        self.close()
 
     def close(self) -> None:
         # A forked child, such as a DataLoader's worker, has none of the station's threads.
         if self._closed or os.getpid() != self._pid:
             return
         self._closed = True
-        atexit.unregister(self.close)
+        _exit.unregister(self)
         if self._helper:
             self._helper.shutdown()
         self._native.stop()
@@ -173,10 +199,3 @@ def _trim_memory() -> None:
     """Each seal replaces a fragment, and glibc would keep the holes: over two bytes a parameter."""
     if trim := getattr(ctypes.CDLL(None), "malloc_trim", None):
         trim(0)
-
-
-def _exit_on_sigterm() -> None:
-    """Makes SIGTERM unwind the program as Ctrl-C does, unless the program handles it itself."""
-    is_main = threading.current_thread() is threading.main_thread()
-    if is_main and signal.getsignal(signal.SIGTERM) == signal.SIG_DFL:
-        signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))

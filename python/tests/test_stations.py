@@ -100,15 +100,6 @@ def test_stations_buffers_can_be_averaged(start, tmp_path, caplog):
     assert model[1].running_var.tolist() == [1.0] * 4
 
 
-def test_a_scheduler_is_told_that_it_does_nothing(start):
-    [(model, optimizer)] = start(build)
-    scheduler = torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.5)
-    step(model, optimizer)
-    scheduler.step()
-    with pytest.warns(UserWarning, match="its own schedule"):
-        step(model, optimizer)
-
-
 def test_a_folder_in_use_or_a_closed_station_is_an_error(start, tmp_path):
     [(model, optimizer)] = start(build)
     with pytest.raises(relaywood.Error, match="another station is using"):

@@ -27,6 +27,8 @@ fn found(
     planned_s: f32,
     quant_step: Option<f32>,
 ) -> Result<Vec<PathBuf>> {
+    // Enrolling would give the stations of an earlier run new addresses.
+    Operator::check_unused(&folder.join("operator"))?;
     let (mut homes, mut stations) = (Vec::new(), Vec::new());
     for (region, (address, link_mbit)) in (0..).zip(places) {
         let name = format!("station-{region}");
@@ -36,8 +38,7 @@ fn found(
             .push(Card::load(&Folder::enrol(&home, card, &Local::default())?)?.entry(Trust::Full));
         homes.push(home);
     }
-    let founding =
-        Founding { name: "local".to_owned(), stations, weights, rate: None, planned_s };
+    let founding = Founding { name: "local".to_owned(), stations, weights, rate: None, planned_s };
     let operator = Operator::found(&folder.join("operator"), founding, |settings| {
         settings.quant_step = quant_step
     })?;

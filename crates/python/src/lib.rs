@@ -12,6 +12,7 @@ use pyo3::{PyErr, create_exception, pymodule};
 
 create_exception!(relaywood, Error, PyRuntimeError, "A station cannot do what was asked of it.");
 create_exception!(relaywood, MismatchError, Error, "The model or its optimizer is not the run's.");
+create_exception!(relaywood, UnsupportedError, Error, "The script does what a run cannot honour.");
 
 fn raise(error: relaywood_station::Error) -> PyErr {
     match error {
@@ -27,5 +28,5 @@ mod _native {
     #[pymodule_export]
     use super::station::{Reading, Station};
     #[pymodule_export]
-    use super::{Error, MismatchError};
+    use super::{Error, MismatchError, UnsupportedError};
 }

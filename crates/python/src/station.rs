@@ -6,7 +6,7 @@ use std::sync::mpsc::{Receiver, TryRecvError};
 
 use parking_lot::Mutex;
 use pyo3::prelude::*;
-use relaywood_proto::{Genesis, Node, UpdateId, Verdict};
+use relaywood_proto::{Genesis, Node, Round, UpdateId, Verdict};
 use relaywood_station::deploy::{Architecture, Folder};
 use relaywood_station::monitor::{LevelFilter, STDERR, log_to_stderr};
 use relaywood_station::{self as station, Receipt, Trainer};
@@ -28,6 +28,8 @@ pub struct Station {
     trainer: Mutex<Trainer>,
     receipts: Mutex<Receiver<Receipt>>,
     genesis: Arc<Genesis>,
+    /// The round of the weights that were last written. The node's own can be ahead of any read.
+    round: Mutex<Round>,
 }
 
 /// The lines do not go through Python's `logging`, because the station must never wait for the GIL.
@@ -69,7 +71,9 @@ impl Station {
             trainer.check_len(weights.len())?;
             trainer.read_into(|start, values| weights.write(start, values))
         };
-        Ok(py.detach(read).map_err(raise)?.map(Reading))
+        let reading = py.detach(read).map_err(raise)?;
+        reading.iter().for_each(|reading| *self.round.lock() = reading.round());
+        Ok(reading.map(Reading))
     }
 
     /// False if the gradient is not finite, and so was left out.
@@ -111,11 +115,12 @@ impl Station {
         let halted = status.node.halted.map(|cause| station::Error::Halted(cause).to_string());
         let diverging = status.node.diverging.map(|diverging| diverging.to_string());
         let fields = serde_json::json!({
-            "round": status.node.model_round.0,
+            "round": self.round.lock().0,
             "stations": stations,
             "progress": progress,
             "connected": status.node.rooted,
             "whole": status.node.whole,
+            "closed": status.node.closed,
             "children": status.node.children,
             "steps": status.steps,
             "accepted": status.accepted,
@@ -172,6 +177,7 @@ impl Station {
             trainer: Mutex::new(station.trainer()),
             receipts: Mutex::new(station.receipts()),
             genesis: folder.genesis().clone(),
+            round: Mutex::default(),
             station,
         })
     }
@@ -186,9 +192,10 @@ impl Station {
         self.trainer.lock().check_len(weights.len())?;
         let parts = self.station.inspect(|node| {
             let parts = node.chain().metadata().admin.closed.then(|| node.all_params())??;
-            Some((node.chain().layout().clone(), parts))
+            Some((node.chain().layout().clone(), node.chain().round(), parts))
         })?;
-        let Some((layout, parts)) = parts else { return Ok(false) };
+        let Some((layout, round, parts)) = parts else { return Ok(false) };
+        *self.round.lock() = round;
         for (fragment, params) in layout.fragment_ids().zip(parts) {
             layout.scatter_with(fragment, params.weights(), |at, strip| weights.write(at, strip));
         }

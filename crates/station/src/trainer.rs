@@ -53,6 +53,13 @@ impl LastLosses {
 #[derive(Clone, Debug)]
 pub struct Reading(Vec<Round>);
 
+impl Reading {
+    /// The newest round that all of those weights have had.
+    pub fn round(&self) -> Round {
+        self.0.iter().copied().min().unwrap_or_default()
+    }
+}
+
 /// A training loop's side of a station: [`read`](Self::read) the weights, take a gradient there,
 /// [`submit`](Self::submit) it. Neither call waits for the network or for an fsync.
 pub struct Trainer {

@@ -28,16 +28,23 @@ pub struct Founding {
 }
 
 impl Operator {
+    /// Fails if a run has been founded in this folder.
+    pub fn check_unused(path: &Path) -> Result<()> {
+        if Invitation::is_in(&path.join("invitation")) {
+            let problem = "a run has been founded here: start its stations to resume it, or use another folder";
+            return Err(Error::bad_file(path, problem));
+        }
+        Ok(())
+    }
+
     /// Founds a run. `adjust` may change the settings that were derived for it.
     pub fn found(
         path: &Path,
         founding: Founding,
         adjust: impl FnOnce(&mut Settings),
     ) -> Result<Operator> {
+        Operator::check_unused(path)?;
         let folder = path.join("invitation");
-        if Invitation::is_in(&folder) {
-            return Err(Error::bad_file(path, "a run has been founded here: use another folder"));
-        }
         let Founding { name, stations, weights: start, rate, planned_s } = founding;
         let (architecture, weights) = Architecture::load(&start)?;
         let no_rate = || Error::bad_file(&start, "it names no learning rate: give one");

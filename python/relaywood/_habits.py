@@ -1,0 +1,125 @@
+"""Habits of PyTorch scripts that a run cannot honour. Each would give a wrong model unnoticed, so
+each raises an error that names it and the way round it."""
+
+from __future__ import annotations
+
+from typing import TYPE_CHECKING, Any
+
+import torch
+from torch import Tensor, nn
+
+from ._native import UnsupportedError
+
+if TYPE_CHECKING:
+    from ._model import Model
+
+#: The optimizers that a run stands in for. A subclass may have a step of its own, so it is not one.
+KINDS = (torch.optim.SGD, torch.optim.Adam, torch.optim.AdamW)
+#: The settings of a parameter group that a run is founded with.
+SETTINGS = ("lr", "weight_decay", "momentum", "dampening", "maximize")
+#: How many of each tensor's values are watched for edits in a step.
+WINDOW = 4096
+
+SCHEDULER = (
+    "a learning rate scheduler cannot be honoured: remove it, and give the optimizer its peak rate."
+    " The run warms up, and lowers the rate to zero, by itself"
+)
+NEW_GROUP = (
+    "add_param_group cannot add to a run that has been founded: give the optimizer every parameter"
+    " from the start. One that gets no gradient is left alone until it does"
+)
+EDITED_WEIGHTS = (
+    "{} was changed outside step(), and the run would throw that away. For a constraint or pruning,"
+    " use torch.nn.utils.parametrize or a mask in forward(). Load pretrained weights before founding"
+    " the run, and load nothing to resume: a station does that by itself. Never step the inner"
+    " optimizer"
+)
+
+
+def check_founding(module: nn.Module, optimizer: torch.optim.Optimizer) -> None:
+    """Refuses what can be seen before the first step."""
+    if type(optimizer) not in KINDS:
+        *some, last = (kind.__name__ for kind in KINDS)
+        kind = type(optimizer).__name__
+        raise TypeError(f"Relaywood stands in for {', '.join(some)} or {last}, not {kind}")
+    if any(group.get("maximize") for group in optimizer.param_groups):
+        raise ValueError("Relaywood only minimises: negate the loss, and drop `maximize`")
+    if any("initial_lr" in group for group in optimizer.param_groups):
+        raise UnsupportedError(SCHEDULER)
+    if optimizer._optimizer_step_pre_hooks or optimizer._optimizer_step_post_hooks:
+        raise UnsupportedError(
+            "the inner optimizer is never stepped, so its step hooks would never run: register them"
+            " on the relaywood.Optimizer"
+        )
+    for name, layer in module.named_modules():
+        if isinstance(layer, nn.Embedding | nn.EmbeddingBag) and layer.max_norm is not None:
+            raise UnsupportedError(
+                f"max_norm makes {name} edit its own weights, and the run would throw that away:"
+                " drop it, and apply torch.renorm to the layer's output"
+            )
+
+
+class Watch:
+    """Notices when a script changes, between two steps, what only the run may change."""
+
+    def __init__(self, model: Model) -> None:
+        self._model = model
+        groups = model.optimizer.param_groups
+        self._settings = [_settings(group) for group in groups]
+        self._sizes = [len(group["params"]) for group in groups]
+        given = {parameter for group in groups for parameter in group["params"]}
+        self._frozen = {name: tensor for name, tensor in model.frozen.items() if tensor in given}
+        self._turn = 0
+        self._weights: list[Tensor] = []
+
+    def remember_weights(self) -> None:
+        """Call it whenever the run has written the weights."""
+        self._turn += 1
+        self._weights = [window.clone() for window in self._windows()]
+
+    def check(self) -> None:
+        groups = self._model.optimizer.param_groups
+        if [len(group["params"]) for group in groups] != self._sizes:
+            raise UnsupportedError(NEW_GROUP)
+        for group, founded in zip(groups, self._settings, strict=True):
+            if "initial_lr" in group:
+                raise UnsupportedError(SCHEDULER)
+            for key, value in _settings(group).items():
+                if value != founded[key]:
+                    raise UnsupportedError(
+                        f"{key} was changed from {founded[key]} to {value}, but a run keeps the"
+                        " settings that it was founded with: set it before founding, and leave it"
+                    )
+        for name, parameter in self._frozen.items():
+            if parameter.requires_grad:
+                raise UnsupportedError(
+                    f"{name} was unfrozen, but is not in the run, since it was frozen at the"
+                    " founding: found and wrap with it trainable, and freeze it after the wrap"
+                )
+        windows = zip(self._model.trained, self._weights, self._windows(), strict=True)
+        for trained, before, now in windows:
+            if not _is_same(before.to(now), now):
+                raise UnsupportedError(EDITED_WEIGHTS.format(trained.names[0]))
+
+    def _windows(self) -> list[Tensor]:
+        """Some values of each parameter, and others the next time. An edit through `.data` leaves
+        no other trace, and a large model is too large to compare at every step."""
+        flats = (trained.parameter.detach().reshape(-1) for trained in self._model.trained)
+        return [
+            flat[self._turn % (len(flat) // WINDOW + 1) * WINDOW :][:WINDOW]
+            if len(flat) > WINDOW
+            else flat
+            for flat in flats
+        ]
+
+
+def _settings(group: dict[str, Any]) -> dict[str, float]:
+    return {key: float(group.get(key, 0)) for key in SETTINGS}
+
+
+def _is_same(before: Tensor, now: Tensor) -> bool:
+    """Weights that were moved and put back, as by SAM, may be off by a rounding."""
+    if torch.equal(before, now):
+        return True
+    slack = 64 * torch.finfo(now.dtype).eps if now.dtype.itemsize > 2 else 0.02
+    return bool((now - before).abs().max() <= slack * before.abs().max().clamp(min=0.01))

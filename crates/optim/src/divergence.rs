@@ -98,6 +98,10 @@ impl Divergence {
         if self.first_loss > 0.0 { self.loss / self.first_loss } else { 1.0 }
     }
 
+    pub fn first_loss(&self) -> f32 {
+        self.first_loss
+    }
+
     pub fn rate_share(&self) -> f32 {
         (-self.halvings).exp2()
     }

@@ -158,6 +158,20 @@ pub(crate) const MAX_HALVINGS: u32 = 3;
 
 /// The most sweeps of backlog that a trusted origin may save up for. A longer one drains as it ages.
 pub(crate) const MAX_BACKLOG_SWEEPS: u32 = 32;
+/// A leaf may do this many times the work of the busiest trusted station. Honest ones reach about 1.5.
+pub(crate) const WORK_BUDGET: f32 = 3.0;
+/// An update is charged for the moves of about this many sweeps after it.
+pub(crate) const TRAIL_SWEEPS: f32 = 64.0;
+/// Work is forgotten over this many sweeps.
+pub(crate) const DEBT_SWEEPS: f32 = 1000.0;
+/// With fewer relays than this, or than a third of the stations, their work may not be the usual.
+pub(crate) const FEW_TRUSTED: u32 = 8;
+/// The values in the sketches of a whole model. A parent keeps that many for each leaf.
+pub(crate) const SKETCHED_VALUES: usize = 1 << 20;
+/// The least and the most for one fragment.
+pub(crate) const SKETCH_WIDTHS: [usize; 2] = [1 << 10, 1 << 14];
+/// The most debts in one report.
+pub(crate) const MAX_DEBTS: usize = 32;
 /// The poisoning detector watches only a station that uses more than this share of the clip. Ordinary
 /// ones use a quarter.
 pub(crate) const HEAVY_CLIPS: f32 = 0.6;

@@ -35,7 +35,7 @@ mod wire;
 
 pub use council::CouncilMessage;
 pub use council::table::Row;
-pub use guard::Sponsors;
+pub use guard::{Debt, Sponsors, WorkReport};
 pub use io::reason::MoveReason;
 pub use io::{Event, File, Flush, Keys, Link, Output, Rejection, Ticket, Write};
 pub use node::{Node, NodeConfig, founding_writes};

@@ -568,6 +568,7 @@ impl Node {
         let chain = follower.chain();
         match change {
             Change::Applied(applied) => {
+                guard.meter(cx, follower, relay.sums(), &applied);
                 let sealed = relay.on_seal(cx, chain, &applied, |child| consensus.feeds(child));
                 let outcome = origin.on_seal(cx, chain, place, &applied.manifest);
                 tree.on_outcome(cx, chain, outcome, origin.commit_latency_s());

@@ -3,13 +3,17 @@
 mod common;
 
 use common::{LEAF, LEN, ROUND_MS, SPONSOR, genesis, start_node};
-use relaywood_optim::Sample;
+use relaywood_optim::{Sample, Scale};
 use relaywood_proto::{
-    Condition, EdgeId, Entry, Event, Incarnation, Lane, Link, MS, Message, Micros, Node, Output,
-    Parcel, Ping, Report, Round, RoundParams, SECOND, UpdateId, Vector, Verdict,
+    Condition, EdgeId, Entry, Event, FragmentId, Genesis, Incarnation, Lane, Link, MS, Message,
+    Micros, Node, Output, Parcel, Ping, Report, Round, RoundParams, SECOND, UpdateId, Vector,
+    Verdict,
 };
 
 const EDGE: EdgeId = EdgeId(1);
+
+/// One value of a gradient, from its index and its weight.
+type Gradient = fn(usize, f32) -> f32;
 
 struct Bench {
     node: Node,
@@ -21,6 +25,8 @@ struct Bench {
     hang_ups: usize,
     /// The delay that the leaf claims.
     longest_wait: Micros,
+    /// The sponsor's own gradient, if it has a loss.
+    gradient: Option<Gradient>,
 }
 
 fn id(incarnation: u32, sequence: u32) -> UpdateId {
@@ -29,7 +35,11 @@ fn id(incarnation: u32, sequence: u32) -> UpdateId {
 
 impl Bench {
     fn new() -> Bench {
-        let node = start_node(genesis(), SPONSOR);
+        Bench::of(genesis())
+    }
+
+    fn of(genesis: Genesis) -> Bench {
+        let node = start_node(genesis, SPONSOR);
         let mut bench = Bench {
             node,
             now: 0,
@@ -38,6 +48,7 @@ impl Bench {
             heartbeats: 0,
             hang_ups: 0,
             longest_wait: 0,
+            gradient: None,
         };
         bench.connect();
         bench.wait(50);
@@ -61,7 +72,9 @@ impl Bench {
         match output {
             Output::Write(ticket, _) => self.node.handle_synced(self.now, ticket),
             Output::Flush(flush) => {
-                self.node.handle_update(self.now, flush, self.node.chain().round(), vec![1; LEN]);
+                let values =
+                    self.gradient.map_or(vec![1; LEN], |own| self.update(own, flush.scale));
+                self.node.handle_update(self.now, flush, self.node.chain().round(), values);
             }
             Output::Send(_, Message::Heartbeat(_)) => self.heartbeats += 1,
             Output::Send(link, message) if message.lane() == Lane::Bulk => {
@@ -115,6 +128,15 @@ impl Bench {
         }));
     }
 
+    /// A gradient at the sealed weights, clipped and quantised.
+    fn update(&self, gradient: impl Fn(usize, f32) -> f32, scale: Scale) -> Vec<i32> {
+        let weights = self.node.params(FragmentId(0)).unwrap().iterate();
+        let values: Vec<_> = weights.iter().enumerate().map(|(at, w)| gradient(at, *w)).collect();
+        let norm = values.iter().map(|value| value * value).sum::<f32>().sqrt();
+        let gain = (scale.clip / norm).min(1.0) / scale.quant_step;
+        values.iter().map(|value| (gain * value).round() as i32).collect()
+    }
+
     fn is_quarantined(&self) -> bool {
         self.node.chain().is_quarantined(LEAF)
     }
@@ -122,7 +144,10 @@ impl Bench {
 
 #[test]
 fn a_leaf_that_offers_its_cap_in_every_round_gets_one_allowance_a_sweep() {
-    let mut bench = Bench::new();
+    // This leaf would be quarantined for its work. The allowance must hold without that.
+    let mut genesis = genesis();
+    genesis.settings.poisoning_detector = false;
+    let mut bench = Bench::of(genesis);
     let round_params = bench.next_round().1;
     let (cap, allowance) = (round_params.cap_steps(2), round_params.allowance_steps(LEN));
     assert!(cap > 10.0 * allowance);
@@ -190,6 +215,32 @@ fn a_leaf_cannot_bloat_the_ledger_through_rounds_that_are_still_open() {
         let spans = bench.node.chain().metadata().ledger.account(LEAF).unwrap().spans.len();
         assert!((least..400).contains(&spans), "{spans} spans from offers of {each}");
     }
+}
+
+/// The sponsor wants the first half of the weights at 1.2, and does not mind about the rest. Gives the
+/// round in which a leaf with this gradient is quarantined, if it is.
+fn quarantine_of(gradient: Gradient) -> Option<u32> {
+    let mut bench = Bench::new();
+    bench.gradient = Some(|at, weight| if at < LEN / 2 { (weight - 1.2) / 2.0 } else { 0.0 });
+    (0..1500).find(|&sequence| {
+        let (round, round_params) = bench.next_round();
+        let update = Vector(bench.update(gradient, round_params.scale));
+        bench.send(round, &[id(1, sequence)], update);
+        bench.wait(1);
+        bench.is_quarantined()
+    })
+}
+
+#[test]
+fn a_leaf_that_keeps_pushing_where_nothing_pushes_back_is_quarantined() {
+    // This is as long as an ordinary gradient, and a quarter of the clip.
+    let round = quarantine_of(|at, _| if at < LEN / 2 { 0.0 } else { 0.18 });
+    assert!(round.is_some_and(|round| round < 500), "{round:?}");
+}
+
+#[test]
+fn a_leaf_that_wants_other_weights_than_its_parent_is_not_quarantined() {
+    assert_eq!(quarantine_of(|_, weight| (weight - 0.8) / 2.0), None);
 }
 
 #[test]

@@ -68,6 +68,12 @@ pub enum Attack {
     Drop,
     /// Trains honestly, and reports a step time, commit latency, norm and delays that are far too large.
     Misreport,
+    /// Hands in one fixed vector in place of each gradient.
+    Push,
+    /// The same, with as much added as cancels the work that it has lately done on the model.
+    Cancel,
+    /// Pulls the model back towards where it has lately been.
+    Brake,
 }
 
 /// Whom a fault strikes. It is resolved when the fault starts.

@@ -1,7 +1,7 @@
 //! The attacks. A hostile station runs the honest code, and what it sends is changed on the way out,
 //! after all of its own checks. So only the receivers can stop it.
 //!
-//! Every attack changes parcels, seals or reports. None lies to Raft, which does not claim to survive that.
+//! Every attack here changes parcels, seals or reports. None lies to Raft, which does not claim to survive that.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Mutex, PoisonError};
@@ -31,7 +31,7 @@ impl Switch {
         *self.0.lock().unwrap_or_else(PoisonError::into_inner) = attack;
     }
 
-    fn get(&self) -> Option<Attack> {
+    pub fn get(&self) -> Option<Attack> {
         *self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }

@@ -1,5 +1,6 @@
 //! One station's process: a real station on the lab's network, with a paced trainer.
 
+mod false_gradients;
 mod hostile;
 mod pace;
 mod priority;
@@ -43,8 +44,9 @@ pub fn run_station(me: usize) -> Result<()> {
     let lockstep = briefing.genesis.settings.lockstep;
     let turns = lockstep.map(|_| Turns { station: station.clone(), seals });
     let training = Arc::new(AtomicBool::new(false));
-    let trainer = PacedTrainer::new(&briefing, me, station.trainer(), turns, panel)?
-        .spawn(training.clone())?;
+    let trainer =
+        PacedTrainer::new(&briefing, me, station.trainer(), turns, panel, attack.clone())?
+            .spawn(training.clone())?;
     loop {
         ensure!(!trainer.is_finished(), "the trainer has stopped");
         match receive(&lab)? {

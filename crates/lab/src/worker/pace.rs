@@ -10,6 +10,8 @@ use anyhow::Result;
 use relaywood_proto::Node;
 use relaywood_station::{Error, Station};
 
+use super::false_gradients::Falsifier;
+use super::hostile::Switch;
 use crate::control::Briefing;
 use crate::panel::Panel;
 use crate::workload::Gradients;
@@ -40,6 +42,8 @@ pub struct PacedTrainer {
     turns: Option<Turns>,
     station: relaywood_station::Trainer,
     gradients: Gradients,
+    attack: Switch,
+    falsifier: Falsifier,
     step: Duration,
     weights: Vec<f32>,
     gradient: Vec<f32>,
@@ -60,6 +64,7 @@ impl PacedTrainer {
         station: relaywood_station::Trainer,
         turns: Option<Turns>,
         panel: Arc<Panel>,
+        attack: Switch,
     ) -> Result<PacedTrainer> {
         let parameters = briefing.genesis.settings.layout.parameters;
         let seed = briefing.minibatch_seed(me, panel.rows()[me].steps.get());
@@ -67,6 +72,8 @@ impl PacedTrainer {
             turns,
             station,
             gradients: Gradients::new(briefing, me, seed)?,
+            attack,
+            falsifier: Falsifier::new(briefing.seed),
             step: Duration::from_secs_f64(1.0 / briefing.steps_per_s[me]),
             weights: vec![0.0; parameters],
             gradient: vec![0.0; parameters],
@@ -112,6 +119,7 @@ impl PacedTrainer {
                     thread::park();
                 }
             };
+            self.falsifier.falsify(self.attack.get(), &self.weights, &mut self.gradient);
             self.station.set_rows(rows);
             thread::sleep(due.saturating_duration_since(Instant::now()));
             if training.load(Ordering::Relaxed) {

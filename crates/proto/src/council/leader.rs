@@ -163,7 +163,7 @@ impl Leader {
         };
         let mut amendments = tree.amendments(cx.now, tip, report, &is_alive);
         let stopped = !sealer.is_coasting(cx.now, cx.settings(), &summary.survey);
-        amendments.extend(self.quarantines.review(cx.now, tip, &report.accused, stopped));
+        amendments.extend(self.quarantines.review(cx.now, tip, report, stopped));
         // Seats change one at a time, each in the metadata before the next is thought of.
         if tip.metadata().council == chain.metadata().council
             && tip.metadata().admin == chain.metadata().admin

@@ -9,7 +9,9 @@ pub(crate) mod parcels;
 mod poisoning_detector;
 mod quarantine;
 mod rate_limiter;
+mod sketch;
 mod sponsors;
+mod work;
 
 use self::budget::{Budgets, Opening, Purse};
 use self::poisoning_detector::Offer;
@@ -17,20 +19,24 @@ pub(crate) use self::quarantine::Quarantines;
 use self::rate_limiter::RateLimiter;
 pub(crate) use self::rate_limiter::Request;
 pub use self::sponsors::Sponsors;
-use crate::config::MAX_REPORTED;
+pub use self::work::{Debt, WorkReport};
+use self::work::{Sealed, WorkMeter};
+use crate::config::{FEW_TRUSTED, MAX_REPORTED};
 use crate::io::context::{Context, Place};
 use crate::io::effects::Effects;
 use crate::relay::sums::{Sum, Sums};
-use crate::state::follower::Follower;
+use crate::state::follower::{Applied, Follower};
 use crate::timers::LEAF_MAY_TRAIL;
 use crate::{
-    Amendment, Chain, Entry, Link, Message, Micros, Parcel, Rejection, Report, Round, RoundParams,
-    Seal, StationId,
+    Amendment, Chain, Digest, Entry, Link, Message, Micros, Parcel, Rejection, Report, Round,
+    RoundParams, Seal, StationId,
 };
 
 pub(crate) struct Guard {
     budgets: Budgets,
     rate_limiter: RateLimiter,
+    /// There is one only at a relay, in a run that has partly trusted stations.
+    work: Option<WorkMeter>,
 }
 
 /// A child's sum that has passed every check, and has yet to be held and paid for.
@@ -50,7 +56,7 @@ fn opening(chain: &Chain, station: StationId) -> Opening {
 impl Guard {
     pub fn new(cx: &Context) -> Guard {
         let rate_limiter = RateLimiter::new(cx.settings().layout.fragments);
-        Guard { budgets: Budgets::default(), rate_limiter }
+        Guard { budgets: Budgets::default(), rate_limiter, work: None }
     }
 
     /// Records a message that no honest station would have sent.
@@ -252,14 +258,53 @@ impl Guard {
     }
 
     /// What the leader should hear of this station's neighbours.
-    pub fn report(&self, cx: &Context) -> Report {
+    pub fn report(&self, cx: &Context, chain: &Chain) -> Report {
+        let work = self.work.as_ref().map(|meter| {
+            let is_sponsor = |leaf| chain.metadata().sponsors.of(leaf) == Some(cx.me);
+            let (relays, stations) =
+                (chain.roster().relays().count() as u32, chain.roster().size());
+            meter.report(cx.me, is_sponsor, relays < FEW_TRUSTED.max(stations / 3))
+        });
         let adopted = self.rate_limiter.adopted(cx.now).take(MAX_REPORTED);
         Report {
             adopted: adopted.map(|leaf| (leaf, cx.me)).collect(),
             spoiled: self.rate_limiter.has_seen_spoiled_sum(cx.now),
             accused: self.rate_limiter.accused(cx.now).take(MAX_REPORTED).collect(),
+            work: work.unwrap_or_default(),
             ..Report::default()
         }
+    }
+
+    /// Charges for the work that a seal has done. `held` must still have its round.
+    pub fn meter(&mut self, cx: &Context, follower: &Follower, held: &Sums, applied: &Applied) {
+        let (chain, settings, round) = (follower.chain(), cx.settings(), applied.seal.round);
+        let roster = chain.roster();
+        let is_on = settings.poisoning_detector
+            && settings.lockstep.is_none()
+            && roster.is_trusted(cx.me)
+            && roster.iter().any(|(id, _)| !roster.is_trusted(id));
+        if !is_on {
+            return self.work = None;
+        }
+        let fragment = follower.fragment(chain.layout().fragment_of(round));
+        let (Some(fragment), Some(round_params)) = (fragment, applied.seal.round_params) else {
+            return;
+        };
+        // An offer that was not sealed must not count, or a leaf could take back its others with it.
+        let counts = |(sender, sum): &(StationId, &Sum)| {
+            (*sender == cx.me || !roster.is_trusted(*sender))
+                && sum.manifest.iter().all(|entry| applied.manifest.binary_search(entry).is_ok())
+        };
+        let offers =
+            held.get(round).into_iter().flat_map(|open| open.senders(cx.me)).filter(counts);
+        // Only this station can make the signature, and it is shown to nobody.
+        let secret = || Digest::of(&cx.keys.sign(&Digest::of_bytes(b"relaywood sketch"))).0;
+        self.work.get_or_insert_with(|| WorkMeter::new(chain.layout(), secret())).on_seal(Sealed {
+            round,
+            params: &fragment.params,
+            quant_step: round_params.scale.quant_step,
+            offers: offers.map(|(origin, sum)| (origin, &sum.vector.0[..])).collect(),
+        });
     }
 
     pub fn on_seal(&mut self, cx: &Context, seal: &Seal) {

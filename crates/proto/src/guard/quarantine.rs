@@ -3,11 +3,11 @@
 //! Quarantine is in the metadata, so it is in every station's record, and a change of parent does not
 //! end it. It loses nothing: the station's updates wait in its log, as if it were cut off.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::config::QUARANTINE_REPEATS;
 use crate::timers::{FIRST_QUARANTINE, QUIET_BEFORE_RELEASE};
-use crate::{Amendment, Chain, Micros, StationId};
+use crate::{Amendment, Chain, Micros, Report, StationId};
 
 #[derive(Default)]
 struct History {
@@ -26,11 +26,14 @@ impl Quarantines {
         &mut self,
         now: Micros,
         tip: &Chain,
-        accused: &[StationId],
+        report: &Report,
         stopped: bool,
     ) -> Vec<Amendment> {
         let mut amendments = Vec::new();
-        for &station in accused.iter().filter(|id| tip.roster().get(**id).is_some()) {
+        // A debt is paid off only by sweeps, so it must not keep a log from draining at the end.
+        let overworked = if stopped { Vec::new() } else { report.work.overworked(tip) };
+        let accused: BTreeSet<_> = report.accused.iter().copied().chain(overworked).collect();
+        for station in accused.into_iter().filter(|id| tip.roster().get(*id).is_some()) {
             let history = self.0.entry(station).or_default();
             history.accused_at = now;
             if !tip.is_quarantined(station) {

@@ -263,6 +263,15 @@ impl Open {
         self.held.iter().filter(|(source, _)| source.goes_inward()).map(|(_, sum)| sum)
     }
 
+    /// Each held sum that came from this station or from a child, with whichever that was.
+    pub fn senders(&self, me: StationId) -> impl Iterator<Item = (StationId, &Sum)> {
+        self.held.iter().filter_map(move |(source, sum)| match *source {
+            Source::Own => Some((me, sum)),
+            Source::Child(child) => Some((child, sum)),
+            Source::Parent | Source::Withheld => None,
+        })
+    }
+
     pub fn has_inward(&self) -> bool {
         self.held[self.cursor..].iter().any(|(source, _)| source.goes_inward())
     }

@@ -73,8 +73,8 @@ pub struct Settings {
     pub relaying: Relaying,
     /// If set, every step waits for every live station.
     pub lockstep: Option<Lockstep>,
-    /// Whether a station whose heavy updates never let up is quarantined. A loss that has no minimum
-    /// looks like that attack.
+    /// Whether a partly trusted station is quarantined for updates that never let up: for doing too much
+    /// work, or for pushing uphill. A loss that has no minimum looks like those attacks.
     pub poisoning_detector: bool,
     /// The key that may give [commands](crate::AdminCommand).
     pub operator: Option<PublicKey>,

@@ -250,7 +250,7 @@ impl Tree {
             deserted: self.uplink.deserted().map(|relay| (relay, cx.me)).into_iter().collect(),
             longest_wait: origin.wait(),
             link_need,
-            ..guard.report(cx)
+            ..guard.report(cx, follower.chain())
         };
         relay.present_children(cx).for_each(|child| report.merge(&child.report));
         if self.congestion.is_choked(cx.now) {

@@ -11,7 +11,7 @@ use crate::config::{MAX_DEPTH, MAX_REPORTED};
 use crate::council::CouncilMessage;
 use crate::{
     Entry, FragmentId, Layout, Metadata, Micros, Packed, Rejection, Round, RoundParams, Row,
-    Schedule, Seal, SealedMetadata, StationId, TelemetryMessage,
+    Schedule, Seal, SealedMetadata, StationId, TelemetryMessage, WorkReport,
 };
 
 /// Clock readings and rounds stay below this, so that no sum of a few of them overflows.
@@ -164,6 +164,8 @@ pub struct Report {
     pub spoiled: bool,
     /// Stations that keep breaking the rules.
     pub accused: Vec<StationId>,
+    /// How far the partly trusted stations have drawn the model along.
+    pub work: WorkReport,
     /// The longest that any station waits between a round's close and its seal.
     pub longest_wait: Micros,
     /// How much of each round the slowest trusted station's link has been measured to need.
@@ -219,6 +221,7 @@ impl Report {
             ours.truncate(MAX_REPORTED);
         }
         self.spoiled |= other.spoiled;
+        self.work.merge(&other.work);
         self.longest_wait = self.longest_wait.max(other.longest_wait);
         self.link_need = self.link_need.max(other.link_need);
         unite(&mut self.deserted, &other.deserted, |pair| *pair);
@@ -230,7 +233,7 @@ impl Report {
     fn is_sane(&self) -> bool {
         let longest = self.deserted.len().max(self.adopted.len()).max(self.accused.len());
         let is_span = |span: Micros| (0..MAX_NUMBER as Micros).contains(&span);
-        is_span(self.longest_wait) && longest <= MAX_REPORTED
+        is_span(self.longest_wait) && longest.max(self.work.debts.len()) <= MAX_REPORTED
     }
 }
 

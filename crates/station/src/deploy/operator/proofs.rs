@@ -22,13 +22,17 @@ impl Operator {
             let proof = proof.filter(|proof| self.is_genuine(proof));
             proofs.insert(station, proof.as_ref().map(Claim::shown_by).unwrap_or_default());
         }
-        for (station, reply) in &mut replies {
-            if let (Some(proof), Ok(reply)) = (proofs.get(station), reply) {
-                (reply.epoch, reply.status.round) = (proof.epoch, proof.round);
-                reply.status.stable = proof.stable;
-            }
-        }
+        cut_down(&mut replies, &proofs);
         Ok(replies)
+    }
+}
+
+fn cut_down(replies: &mut Replies, proofs: &BTreeMap<StationId, Claim>) {
+    for (station, reply) in replies {
+        if let (Some(proof), Ok(reply)) = (proofs.get(station), reply) {
+            (reply.epoch, reply.status.round) = (proof.epoch, proof.round);
+            reply.status.stable = proof.stable;
+        }
     }
 }
 
@@ -84,8 +88,16 @@ mod tests {
             let status = Status { round: Round(round), stable: Round(stable), ..Status::default() };
             Ok(Reply { status, epoch, metadata: None })
         };
-        let replies = (0..).map(StationId).zip(said.map(reply)).collect();
+        let mut replies = (0..).map(StationId).zip(said.map(reply)).collect();
         let roster = Roster((0..7).map(station).collect());
         assert_eq!(doubted(&roster, &replies), [3, 4, 5].map(StationId));
+
+        // The second of those has a seal to show for it.
+        let shown = Claim { epoch: 0, round: Round(11), stable: Round(9) };
+        let proofs = [(3, Claim::default()), (4, shown), (5, Claim::default())];
+        cut_down(&mut replies, &proofs.map(|(id, claim)| (StationId(id), claim)).into());
+        let believed = || answered(&replies).map(|(_, reply)| Claim::of(reply));
+        assert_eq!(believed().map(|claim| (claim.epoch, claim.round)).max(), Some((0, Round(11))));
+        assert_eq!(believed().map(|claim| claim.stable).max(), Some(Round(9)));
     }
 }

@@ -68,7 +68,8 @@ pub(crate) fn sample(now: Micros, step: Micros) -> Sample {
         step_s: step as f32 / SECOND as f32,
         commit_latency_s: 0.0,
         norm,
-        loss: 1.0,
+        // Its updates are noise that never fades, which only a loss with this much to give could explain.
+        loss: 1e9,
         rows: 0.0,
     }
 }

@@ -280,6 +280,7 @@ impl Guard {
         let (chain, settings, round) = (follower.chain(), cx.settings(), applied.seal.round);
         let roster = chain.roster();
         let is_on = settings.poisoning_detector
+            && settings.norm_bound.is_finite()
             && settings.lockstep.is_none()
             && roster.is_trusted(cx.me)
             && roster.iter().any(|(id, _)| !roster.is_trusted(id));

@@ -20,6 +20,14 @@ def mean_square(values):
     return mean(values.ravel() * values.ravel())
 
 
+def norm(values):
+    """Added up in eight lanes."""
+    squares = values.ravel().astype(np.float64) ** 2
+    whole, rest = np.split(squares, [len(squares) // 8 * 8])
+    lanes = np.cumsum(np.vstack([np.zeros(8), whole.reshape(-1, 8)]), 0)[-1]
+    return f32(np.sqrt(np.cumsum(np.concatenate([lanes, rest]))[-1]))
+
+
 def times(left, right):
     product = np.zeros((len(left), right.shape[1]), f32)
     for column, row in zip(left.T, right, strict=True):
@@ -74,7 +82,7 @@ class Strip:
 
     def __init__(self, weights, is_sparing):
         rows, columns = weights.shape
-        self.iterate = self.weights = weights
+        self.first = self.iterate = self.weights = weights
         self.momentum, self.moments = np.zeros_like(weights), np.zeros(rows, f32)
         self.inputs = Side(columns, rows, is_sparing)
         self.outputs = Side(rows if columns > 1 else 0, columns, is_sparing)
@@ -122,28 +130,35 @@ class Strip:
 
     def step(self, step, gradient, fragment_power):
         length = step["length"] / np.sqrt(f32(max(gradient.shape[1], 32)))
+        ridge = step["ridge"]
         if "sgd" in step["rate"]:
-            most_gain = 10 * step["rate"]["sgd"] / self.boost
+            most_gain = step["length"] / (ridge["strength"] * self.boost)
+            mean_gain = 10 * step["rate"]["sgd"] / self.boost
+            stride = f32(0.35) * norm(self.iterate - self.first) / np.sqrt(f32(gradient.size))
+            length = max(length, step["length"] * stride)
         else:
-            length, most_gain = min(length, f32(0.2) * step["rate"]["adam"]), f32(np.inf)
+            length = min(length, f32(0.2) * step["rate"]["adam"])
+            most_gain = mean_gain = f32(np.inf)
 
         share, power = step["statistics_share"], self.power()
         factor = 1 + share / 4 * (fragment_power - power) / (fragment_power + power)
         self.boost = np.clip(self.boost * factor, 1 / MOST_BOOST, MOST_BOOST)
         gradient = self.clip(gradient, step["momentum_share"])
         self.moments = blend(self.moments, mean(gradient * gradient), share)
-        self.inputs.observe(gradient.T, share)
-        self.outputs.observe(gradient, share)
+        surprise = gradient - self.momentum if "sgd" in step["rate"] else gradient
+        self.inputs.observe(surprise.T, share)
+        self.outputs.observe(surprise, share)
         self.momentum = blend(self.momentum, gradient, step["momentum_share"])
         momentum = self.momentum + step["nesterov"] * (gradient - self.momentum)
+        faint = step["momentum_share"] * np.sqrt(self.power())
+        liveliness = min(np.sqrt(mean_square(momentum)) / faint, 1)
+        momentum += self.boost * ridge["strength"] * (self.iterate - ridge["centre"] * self.first)
 
         gains = 1 / np.sqrt(np.sqrt(self.moments / self.power() + step["damping"]["rows"]))
         if step["refresh"]:
             self.refresh(momentum, gains, step, length, most_gain)
         direction, size = self.precondition(momentum, gains)
-        faint = step["momentum_share"] * np.sqrt(self.power())
-        if (strength := np.sqrt(mean_square(momentum))) < faint:
-            length *= strength / faint
+        length = np.fmin(length, mean_gain * np.sqrt(mean_square(momentum))) * liveliness
         scales = np.minimum(length / size, most_gain / (gains * gains))
         self.iterate = self.iterate - direction * scales[:, None]
         averaged = self.weights + step["average_share"] * (self.iterate - self.weights)

@@ -16,7 +16,6 @@ CASES = {
     "Adam, high rate": "brief --stations 32 --adam-rate 0.05",
     "Adam, very high rate": "brief --stations 32 --adam-rate 0.25",
     "stall": "stall --stations 32 --sgd-rate 0.1",
-    "wrong labels": f"brief {TASKS}/noisy --stations 32",
 }
 ABLATIONS = [
     ("cool_down", 0.01, "Adam, high rate"),
@@ -29,11 +28,9 @@ ABLATIONS = [
     ("revision", 0, "race"),
     ("adam_steps", 1, "Adam"),
     ("adam_length", 100, "Adam, very high rate"),
-    ("sgd_steps", 10, "wrong labels"),
-    ("sgd_decay", 0, "wrong labels"),
-    ("small_loss", 100, "wrong labels"),
+    ("sgd_steps", 3, "race"),
     ("sgd_nesterov", 0, "race"),
-    ("few_rows", 1e9, "race"),
+    ("sgd_rows", 1e9, "race"),
     ("sgd_length", 0.2, "race"),
     ("sgd_half_life", 1e6, "race"),
     ("full_participation", 0.01, "stall"),

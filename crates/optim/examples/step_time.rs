@@ -20,6 +20,8 @@ fn main() {
             fragment_len: len as u32,
             sweep_s: 1.0,
             done: 0.0,
+            planned_s: 100.0,
+            from_scratch: true,
             rate,
             recipe: Recipe { memory: 50.0, ..Recipe::DEFAULT },
             quant_step: None,

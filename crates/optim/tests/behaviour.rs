@@ -30,6 +30,7 @@ fn length(values: &[i32], unit: f32) -> f32 {
 struct Run {
     survey: Survey,
     rate: Rate,
+    from_scratch: bool,
     params: Params,
     step: Step,
     round: u32,
@@ -42,6 +43,7 @@ impl Run {
         Run {
             survey: Survey::from_iter([HONEST; STATIONS as usize]),
             rate: optimizer.rate,
+            from_scratch: false,
             params: Params::new(&[0.5; LEN], &deal(&SHAPES, 1)[0], &optimizer),
             step: Step::default(),
             round: 0,
@@ -57,6 +59,8 @@ impl Run {
             fragment_len: LEN as u32,
             sweep_s: 0.1,
             done: self.round as f32 / 1000.0,
+            planned_s: 100.0,
+            from_scratch: self.from_scratch,
             rate: self.rate,
             recipe: Recipe::DEFAULT,
             quant_step: None,
@@ -124,7 +128,7 @@ fn a_tensor_whose_gradients_are_far_under_the_quantisation_step_still_learns() {
 #[test]
 fn nothing_shrinks_unless_the_user_asks() {
     for rate in RATES {
-        let mut run = Run::new(rate);
+        let mut run = Run { from_scratch: true, ..Run::new(rate) };
         run.train(0.01, |at, weight| if at < 24 { 0.0 } else { weight });
         assert_eq!(run.params.weights()[..24], [0.5; 24]);
     }
@@ -157,7 +161,24 @@ fn a_low_rate_for_sgd_keeps_the_model_near_its_start_however_much_data_there_is(
     };
     assert!((travelled(2e-3, 100.0) / travelled(1e-3, 100.0) - 2.0).abs() < 0.1);
     assert_eq!(travelled(1e-3, 1e9), travelled(1e-3, 100.0));
-    assert!(travelled(0.1, 1e9) > 5.0 * travelled(0.1, 100.0));
+}
+
+#[test]
+fn a_model_that_starts_from_noise_goes_further_on_much_data() {
+    let travelled = |rows| {
+        let mut run = Run { from_scratch: true, ..Run::new(Rate::Sgd(0.1)) };
+        run.survey = Survey::from_iter([Sample { rows, ..HONEST }; STATIONS as usize]);
+        run.train(1e-6, |_, _| 1e-4);
+        0.25 - run.params.weights()[0]
+    };
+    assert!(travelled(1e9) > 5.0 * travelled(100.0), "{} {}", travelled(1e9), travelled(100.0));
+}
+
+#[test]
+fn sgd_follows_a_weight_that_has_far_to_go() {
+    let mut run = Run::new(Rate::Sgd(0.1));
+    run.train(1e-3, |_, weight| weight - 100.0);
+    assert!(run.params.weights().iter().all(|weight| (weight - 100.0).abs() < 1.0));
 }
 
 #[test]
@@ -260,7 +281,9 @@ fn the_model_waits_for_silent_stations_but_not_for_ever() {
 #[test]
 fn a_backlog_that_arrives_at_once_does_not_hurry_the_model() {
     let travelled = |rounds_worth: &dyn Fn(u32) -> u32| {
-        let mut run = Run::new(Rate::Sgd(1e-3));
+        let mut run = Run { from_scratch: true, ..Run::new(Rate::Sgd(1e-3)) };
+        // With this much data no ridge stops the steady run, to which the flood is compared.
+        run.survey = Survey::from_iter([Sample { rows: 1e9, ..HONEST }; STATIONS as usize]);
         let mut seal = |n: u32| run.seal(&[n as i32; LEN], 0.01, n * STATIONS);
         let moves: Vec<f32> = (0..200).map(|round| seal(rounds_worth(round))).collect();
         moves[140..150].iter().sum::<f32>()
@@ -280,19 +303,18 @@ fn the_first_few_stations_do_not_set_off_on_their_own() {
 }
 
 #[test]
-fn sgd_keeps_its_rate_for_longer_once_the_loss_is_nearly_gone() {
-    let rate_halfway = |loss| {
-        let mut run = Run::new(Rate::Sgd(0.1));
-        for round in 0..500 {
-            if round == 50 {
-                run.survey = Survey::from_iter([Sample { loss, ..HONEST }; STATIONS as usize]);
-            }
-            run.seal(&noise(round, 10), 0.1, STATIONS);
-        }
-        run.step.rate.value()
+fn sgd_ends_about_where_its_own_steps_would_in_a_flat_direction() {
+    // 1,000 of its steps fit in the plan, and their rates add up to 600 with momentum and the cool-down.
+    let end = |curvature: f32, from_scratch| {
+        let mut run = Run { from_scratch, ..Run::new(Rate::Sgd(0.1)) };
+        run.train(1e-4 * curvature, |_, weight| curvature * (weight - 1.5));
+        run.params.weights()[0]
     };
-    assert_eq!(rate_halfway(0.2), rate_halfway(1.0));
-    assert!(rate_halfway(0.02) > 5.0 * rate_halfway(1.0));
+    for (curvature, share) in [(1.0 / 6000.0, 1.0 / 11.0), (1.0 / 600.0, 0.5), (1.0, 1.0)] {
+        let (trained, random) = (end(curvature, false), end(curvature, true));
+        assert!((trained - (0.5 + share)).abs() < 0.02, "{trained} at {curvature}");
+        assert!((random - (0.25 + 1.25 * share)).abs() < 0.02, "{random} at {curvature}");
+    }
 }
 
 #[test]

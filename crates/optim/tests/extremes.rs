@@ -21,12 +21,12 @@ fn tensors(params: &Params) -> Vec<Vec<f32>> {
     params.tensors().into_iter().map(<[f32]>::to_vec).collect()
 }
 
-/// The values in the state of a model, for each parameter, without the average.
+/// The values in the state of a model, for each parameter, without the average and the first weights.
 fn values_per_parameter(shapes: &[[usize; 2]]) -> f32 {
     let parameters: usize = shapes.iter().map(|[rows, columns]| rows * columns).sum();
     let dealt = deal(shapes, parameters.div_ceil(1 << 20));
     let values: usize = dealt.iter().map(|strips| Params::most_values(strips)).sum();
-    values as f32 / parameters as f32 - 1.0
+    values as f32 / parameters as f32 - 2.0
 }
 
 #[test]

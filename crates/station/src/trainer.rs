@@ -83,7 +83,7 @@ impl Trainer {
     }
 
     /// Says how many training examples this station holds. It is optional. A run that was given
-    /// SGD's rate goes further beyond SGD when it knows that there is too much data to overfit.
+    /// A run that is given SGD goes further when it knows that there is too much data to overfit.
     pub fn set_rows(&mut self, rows: usize) {
         self.sample.rows = rows as f32;
     }

@@ -98,6 +98,8 @@ impl<'a> Leader<'a> {
             fragment_len: (setup.weights.len() / self.fragments.len()) as u32,
             sweep_s: self.sweep_s as f32,
             done: ((now_s - self.sweep_s) / profile.duration_s) as f32,
+            planned_s: profile.duration_s as f32,
+            from_scratch: true,
             rate: optimizer.rate,
             recipe: *recipe,
             quant_step: None,

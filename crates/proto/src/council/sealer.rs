@@ -246,13 +246,16 @@ impl Sealer {
     }
 
     fn conditions<'a>(&self, now: Micros, desk: &Desk<'a>, id: FragmentId) -> Conditions<'a> {
+        let planned_s = self.tip.planned_s(desk.settings).max(1e-3);
         let timed = Conditions {
             survey: &desk.summary.survey,
             stations: self.tip.roster().size(),
             fragments: self.tip.layout().fragments,
             fragment_len: self.tip.layout().len(id) as u32,
             sweep_s: seconds(self.sweep()),
-            done: seconds(now - self.clock_zero) / self.tip.planned_s(desk.settings).max(1e-3),
+            done: seconds(now - self.clock_zero) / planned_s,
+            planned_s,
+            from_scratch: desk.settings.from_scratch,
             rate: desk.settings.optimizer.rate,
             recipe: Recipe::DEFAULT,
             quant_step: desk.settings.quant_step,

@@ -39,8 +39,9 @@ impl Lockstep {
 
     /// The conditions after `taken` steps. A synchronous run tells the time in steps.
     pub(crate) fn conditions<'a>(&self, timed: Conditions<'a>, taken: u64) -> Conditions<'a> {
-        let done = taken as f32 / self.steps as f32;
-        Conditions { sweep_s: 1.0, done, recipe: self.recipe(), synchronous: true, ..timed }
+        let (planned_s, recipe) = (self.steps as f32, self.recipe());
+        let done = taken as f32 / planned_s;
+        Conditions { sweep_s: 1.0, done, planned_s, recipe, synchronous: true, ..timed }
     }
 }
 
@@ -53,6 +54,8 @@ pub struct Settings {
     pub layout: Layout,
     /// The user's learning rate and weight decay.
     pub optimizer: Optimizer,
+    /// Whether the first weights are random, and not those of a trained model.
+    pub from_scratch: bool,
     /// How long training is meant to take. The rate falls towards the end.
     pub planned_s: f32,
     /// The L2 distance that one message can move the model. Infinity lifts every limit on norms.
@@ -108,6 +111,7 @@ impl Settings {
             model: String::new(),
             layout: Layout::choose(shapes, slowest_mbit),
             optimizer: optimizer.into(),
+            from_scratch: relaywood_optim::is_random(weights, shapes),
             planned_s,
             // A sealed step gets half of this: far more than an honest round needs, and far less
             // than would erase the model.

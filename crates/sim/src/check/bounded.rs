@@ -14,6 +14,7 @@ const MAX_RECORDS: usize = 4096;
 pub struct Bounded {
     message_bytes: usize,
     update_bytes: usize,
+    fragment_bytes: usize,
     metadata_bytes: usize,
     seal_bytes: usize,
 }
@@ -25,6 +26,8 @@ impl Bounded {
         Bounded {
             message_bytes: Message::max_len(layout, stations),
             update_bytes: 64 + vector_bytes,
+            // Five floats a parameter: iterate, average, momentum, second moment and first weight.
+            fragment_bytes: 128 + 20 * layout.parameters,
             // The fixed part has room for three fragments' marks.
             metadata_bytes: 2048
                 + 512 * stations
@@ -52,7 +55,7 @@ impl Checker for Bounded {
                     }
                     File::Promise => 16,
                     File::Metadata => self.metadata_bytes,
-                    File::Fragment(_) => 2 * self.update_bytes,
+                    File::Fragment(_) => self.fragment_bytes,
                 };
                 require!(bytes <= limit, "station {station}'s {file:?} holds {bytes} bytes");
                 require!(backlog <= MAX_BACKLOG, "station {station} floods its {file:?}");

@@ -150,6 +150,8 @@ def take_step(strips, step, mean_update):
     """Steps a fragment of the lab's MLP, whose tensors all have the run's rate and no weight decay."""
     energy = sum(float(s.power() / (s.boost * s.boost)) * s.iterate.size for s in strips)
     power, rest = f32(energy / len(mean_update)), np.clip(mean_update, -1e12, 1e12)
+    if step["power"] is not None:
+        power = f32(step["power"])
     for strip in strips:
         gradient, rest = np.split(rest, [strip.iterate.size])
         with np.errstate(all="ignore"):

@@ -143,7 +143,7 @@ impl Learner {
     pub fn flush(&mut self, weight: f32, scale: Scale, cap: f32) -> Vec<i32> {
         let steps = std::mem::take(&mut self.steps).max(1) as f32;
         let mut sum = self.gradient_sum.take();
-        self.boost(&mut sum);
+        self.boost(&mut sum, steps * scale.clip);
         let length = norm(&sum) as f32 / steps;
         if length.is_finite() {
             self.norm += 0.5 * (length - self.norm);
@@ -161,11 +161,13 @@ impl Learner {
     }
 
     /// Multiplies each strip by its boost. A tensor that has long had no gradient has the largest boost,
-    /// and would drown the rest if it woke. So a large boost applies only as far as a strip is faint.
-    fn boost(&self, sum: &mut [f32]) {
+    /// and would drown the rest if it woke. So a large boost applies only as far as a strip is faint:
+    /// beside the rest of the fragment, or beside a sum that is as long as the `clip`.
+    fn boost(&self, sum: &mut [f32], clip: f32) {
         let size = |values: &[f32]| (norm(values) / (values.len() as f64).sqrt()) as f32;
         let has_large = self.boosts.iter().any(|(_, boost)| *boost > SAFE_BOOST);
-        let loudest = if has_large { SAFE_BOOST * size(sum) } else { 0.0 };
+        let unclipped = if clip.is_finite() { clip / (sum.len() as f32).sqrt() } else { 0.0 };
+        let loudest = if has_large { unclipped.max(SAFE_BOOST * size(sum)) } else { 0.0 };
         for (strip, boost) in &self.boosts {
             let (values, mut boost) = (&mut sum[strip.clone()], *boost);
             if boost > SAFE_BOOST {

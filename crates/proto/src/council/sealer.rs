@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use relaywood_optim::{Conditions, Recipe, Survey, tune};
+use relaywood_optim::{Conditions, Powers, Recipe, Survey, tune};
 
 use crate::config::{
     FULL_LINK, LARGE_SUMS_LINK_SHARE, MAX_ARREARS, MAX_OPENED, MAX_STRETCH, MAX_WINDOW,
@@ -61,6 +61,7 @@ pub(crate) struct Sealer {
     /// The last round that had a higher cap, or may have had under another leader.
     cap_fell_at: Round,
     participation: Participation,
+    powers: Powers,
 }
 
 impl Sealer {
@@ -85,6 +86,7 @@ impl Sealer {
             busy_at: now,
             cap_fell_at: chain.horizon(),
             participation: Participation::default(),
+            powers: Powers::default(),
         }
     }
 
@@ -218,7 +220,8 @@ impl Sealer {
             let progress = self.tip.metadata().marks[id.index()].progress;
             let expected = conditions.survey.updates_per_sweep(conditions.sweep_s);
             let updates = self.participation.count(&manifest, self.tip.roster(), expected);
-            let step = tune::step(&conditions, progress, updates);
+            let mut step = tune::step(&conditions, progress, updates);
+            step.power = self.powers.note(id.index(), &before.params);
             seal.step = Some(bounded(step, &before.params, desk.settings.norm_bound));
         }
 

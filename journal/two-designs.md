@@ -10,8 +10,8 @@ synchronous Muon on the GPT, on the tenfold GPT, in a fine-tune and on the resid
 
 ## How it was measured
 
-`bench/designs` trains in virtual time, and `bench/designs/runs.jsonl` has every run. Figures are
-next-byte accuracy on the validation rows of the suite's tuning languages. *T* is the slowest
+`bench/designs` trained in virtual time, and its `runs.jsonl` has every run. It has since been removed: it was last
+changed in `431cc42`, and still runs at `17b7489`. Figures are next-byte accuracy on the validation rows of the suite's tuning languages. *T* is the slowest
 station's step. Unless stated: 0.24M parameters, 8 stations with two languages each, speeds that
 differ 13-fold, 240 T, 4.3 rounds in each T, and a commit latency of 0.15 T. Synchronous rivals step
 once a T, and their fast stations accumulate. A rate of *r* moves each tensor by an rms of 0.2 *r* in

@@ -53,8 +53,9 @@ pub struct Report {
     time_to_pass_mark_s: Option<f64>,
     norm_bound: f32,
     step_rate: f64,
-    /// The speed that each station drew.
+    /// The speed that each station drew, and its link.
     steps_per_s: Vec<f64>,
+    link_mbit: Vec<f64>,
     #[serde(flatten)]
     audit: Audit,
     #[serde(flatten)]
@@ -149,6 +150,7 @@ impl Report {
             norm_bound,
             step_rate: seen.watch.overall().rate().unwrap_or(0.0),
             steps_per_s: founding.briefing.steps_per_s.clone(),
+            link_mbit: founding.draws.iter().map(|draw| draw.link_mbit).collect(),
             audit,
             costs: Costs::of(&seen),
             rejected_by_sender: total(records.stations.iter().map(|record| &record.rejected)),

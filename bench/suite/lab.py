@@ -1,4 +1,4 @@
-"""Runs a workload on real stations, through the lab, with Relaywood's default settings."""
+"""Makes a run on real stations, through the lab, with Relaywood's default settings."""
 
 import json
 import os
@@ -6,14 +6,13 @@ import shutil
 import subprocess
 import sys
 import tempfile
-from dataclasses import dataclass
+from dataclasses import asdict, dataclass
 from pathlib import Path
 
 import safetensors.torch
 
-from .data import STATIONS
-from .rivals import Settings
-from .workloads import SPREAD, Workload
+from . import optimizers
+from .runs import PACES, SPREAD, Draw, Run, Settings
 
 ROOT = Path(__file__).parents[2]
 #: Each fault's kind, target, start and length. The times are shares of the run.
@@ -26,54 +25,44 @@ FAULTS = [
 
 
 @dataclass(frozen=True)
-class Run:
-    """One real run. `rate` and `time` multiply the tuned rate and the workload's duration."""
-
-    workload: Workload
-    seed: int
-    rate: float = 1
-    time: float = 1
-
-    @property
-    def name(self) -> str:
-        return f"{self.workload.name}-seed{self.seed}-rate{self.rate:.2g}-time{self.time:.2g}"
-
-    @property
-    def duration_s(self) -> float:
-        return self.workload.duration_s * self.time
-
-
-@dataclass(frozen=True)
 class Outcome:
     #: The test score of the model that the stations exported, and of the one they started from.
     score: float
     start: float
+    #: Seconds, and the score of the sealed model on a sample of the test set.
+    curve: list[tuple[float, float]]
     #: The steps that the stations took, over those that their speeds allow.
-    pace: float
+    kept_pace: float
     #: The names of the audit's checks that failed.
     broken: list[str]
 
 
-def _cluster(seed: int, duration_s: float, regions: int, slowest: float) -> str:
+def _cluster(seed: int, duration_s: float, stations: int, regions: int, least: float) -> str:
     return f"""seed = {seed}
 duration_s = {duration_s}
 
 [stations]
-count = {STATIONS}
+count = {stations}
 regions = {regions}
-steps_per_s = [{slowest}, {slowest * SPREAD}]
+steps_per_s = [{least}, {least * SPREAD}]
 speed_follows_region = true
 """
 
 
-def scenario(run: Run, adamw: Settings) -> str:
+def _least(run: Run, drawn: Draw) -> float:
+    """Where the range of speeds must start, if the slowest that is drawn is to be the run's pace."""
+    return PACES[run.pace] / drawn.speeds[0]
+
+
+def scenario(run: Run, tuned: Settings, drawn: Draw) -> str:
     """The text of the run's scenario file."""
     workload, script = run.workload, Path(__file__).with_name("station.py")
-    command = (script, workload.name, run.seed, adamw["lr"] * run.rate, adamw["weight_decay"])
-    text = _cluster(run.seed, run.duration_s, workload.regions, workload.slowest_steps_per_s)
+    text = _cluster(
+        run.seed, run.duration_s, workload.stations, workload.regions, _least(run, drawn)
+    )
     text += f"""
 [script]
-command = {json.dumps([str(word) for word in command])}
+command = {json.dumps([str(script), json.dumps(asdict(run)), json.dumps(tuned)])}
 python = {json.dumps(sys.executable)}
 """
     for kind, target, start, length in FAULTS:
@@ -112,22 +101,24 @@ def _lab(command: Path, text: str, folder: Path) -> dict:
     return json.loads((folder / "lab/report.json").read_text())
 
 
-def draw_speeds(command: Path, seed: int) -> list[float]:
-    """The speeds that the lab draws for this seed, over the least that it could."""
+def _draw(report: dict, least: float) -> Draw:
+    speeds = [round(speed / least, 3) for speed in report["steps_per_s"]]
+    return Draw(speeds, round(min(report["link_mbit"]), 1))
+
+
+def draw(command: Path, stations: int, seed: int) -> Draw:
     with tempfile.TemporaryDirectory() as folder:
-        report = _lab(command, _cluster(seed, duration_s=1, regions=1, slowest=1), Path(folder))
-    return [round(speed, 3) for speed in report["steps_per_s"]]
+        return _draw(_lab(command, _cluster(seed, 1, stations, 1, 1), Path(folder)), 1)
 
 
-def carry_out(command: Path, run: Run, adamw: Settings, speeds: list[float], out: Path) -> Outcome:
-    """Makes the run. Its report stays under `out`, and the stations' disks do if a check failed."""
-    workload, folder = run.workload, out / run.name
-    report = _lab(command, scenario(run, adamw), folder)
-    drawn = [speed / workload.slowest_steps_per_s for speed in report["steps_per_s"]]
-    if any(abs(ours - theirs) > 0.001 for ours, theirs in zip(drawn, speeds, strict=True)):
-        raise RuntimeError("the lab drew other speeds than the rivals had: run the rivals again")
+def carry_out(command: Path, run: Run, tuned: Settings, drawn: Draw, folder: Path) -> Outcome:
+    """Makes the run. Its report stays in `folder`, and the stations' disks do if a check failed."""
+    workload, report = run.workload, _lab(command, scenario(run, tuned, drawn), folder)
+    if _draw(report, _least(run, drawn)) != drawn:
+        raise RuntimeError("the lab drew other stations than the rivals had: run the rivals again")
     model, test = workload.model(run.seed), workload.data().test
     start = workload.score(model, test)
+    optimizers.build(run.optimizer, model, **tuned)  # Muon reshapes the convolutions
     # The audit has checked that every station exported the same weights.
     exported = min((folder / "lab/models").glob("station-*.safetensors"))
     weights = safetensors.torch.load_file(exported)
@@ -138,4 +129,6 @@ def carry_out(command: Path, run: Run, adamw: Settings, speeds: list[float], out
         shutil.copy(exported, folder / "model.safetensors")
         for bulky in ("stations", "models"):
             shutil.rmtree(folder / "lab" / bulky)
-    return Outcome(workload.score(model, test), start, report["step_rate"], broken)
+    curve = [(at_s, score or 0.0) for at_s, score in report["curve"] if at_s < run.duration_s]
+    curve.append((run.duration_s + report["drain_s"], workload.curve_score(model)))
+    return Outcome(workload.score(model, test), start, curve, report["step_rate"], broken)

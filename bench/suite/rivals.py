@@ -1,63 +1,94 @@
-"""The rivals: synchronous SGD, AdamW and Muon, and DiLoCo, in virtual time in one process.
+"""The rivals: the user's optimiser run synchronously, and DiLoCo, in virtual time in one process.
 
-They have the real run's shards, first weights, speeds and time. Their network is free, and nothing
-fails. Every station weighs equally in the objective.
+They have the real run's shards, first weights, speeds and time, and nothing fails. Every station
+weighs equally in the objective.
 """
 
+import copy
 import math
-from collections.abc import Callable, Iterable
+from collections.abc import Iterator
 from dataclasses import dataclass
 
 import torch
 from torch import Tensor, nn
 from torch.nn.attention import SDPBackend, sdpa_kernel
 
-from .data import STATIONS
-from .models import GPT, MLP
-from .workloads import Workload, groups, losses
+from . import optimizers
+from .models import GPT
+from .optimizers import BETAS
+from .runs import MARGIN, PACES, POINTS, Draw, Run, Settings, time_to_stay
+from .workloads import losses
 
-SYNCHRONOUS = ("sgd", "adamw", "muon")
-RIVALS = (*SYNCHRONOUS, "diloco")
-MOMENTUM, BETAS = 0.9, (0.9, 0.95)
 #: Gradients are clipped to this norm.
 CLIP = 1.0
-
-Settings = dict[str, float]
+#: The lab's round trip between two regions.
+ROUND_TRIP_S = 0.08
 
 
 @dataclass(frozen=True)
 class Trial:
-    """One run of one rival."""
+    """A rival's side of a run."""
 
-    workload: Workload
-    rival: str
+    run: Run
     settings: Settings
-    seed: int
-    #: Each station's speed, in order, over the least that can be drawn.
-    speeds: list[float]
+    draw: Draw
     device: str = "cpu"
-    #: Whether a deep network is compiled, and a transformer runs in mixed precision.
+    #: Whether a GPT is compiled, and runs in mixed precision.
     fast: bool = False
 
-    def train(self) -> nn.Module:
-        model, final = (self.workload.model(self.seed).to(self.device) for _ in range(2))
-        _normalise_by_minibatch(model, self.workload.batch)
-        generator = torch.Generator().manual_seed(self.seed)
-        (_diloco if self.rival == "diloco" else _synchronous)(self, model, generator)
-        final.load_state_dict(model.state_dict(), strict=False)
-        return final
+    def validation_score(self) -> float:
+        model, workload = self._model(), self.run.workload
+        for _ in self._train(model):
+            pass
+        return _tidy(workload.score(_plain(model), workload.data(self.device).validation))
 
-    def speed_up(self, loss: Callable[..., Tensor], model: nn.Module) -> Callable[..., Tensor]:
-        if not self.fast or isinstance(model, MLP):
-            return loss
-        mixed = torch.autocast(self.device, torch.bfloat16, enabled=isinstance(model, GPT))
-        torch.compiler.reset()
-        return mixed(torch.compile(loss, dynamic=False))
+    def test(self) -> dict[str, float]:
+        """The final score, the mark that its own curve sets, and when it reached that mark."""
+        model, workload, curve = self._model(), self.run.workload, []
+        for done in self._train(model):
+            if done * POINTS >= len(curve) + 1:
+                score = _tidy(workload.curve_score(_plain(model), self.device))
+                curve.append((round(done * self.run.duration_s), score))
+        mark = round(curve[-1][1] - MARGIN, 2)
+        score = _tidy(workload.score(_plain(model), workload.data(self.device).test))
+        return {"score": score, "mark": mark, "reached_s": time_to_stay(curve, mark)}
 
-    @property
-    def steps(self) -> int:
-        """As many as the slowest station has time for."""
-        return int(self.workload.duration_s * self.workload.slowest_steps_per_s * self.speeds[0])
+    def step_s(self, model: nn.Module) -> float:
+        """How long a step takes. At the field's pace, and for DiLoCo, the network is free.
+
+        Otherwise the gradient goes twice through the slowest link, in bf16 and wholly overlapped
+        with computing, and the step takes one round trip more. Few all-reduces do as well.
+        """
+        computing_s = 1 / PACES[self.run.pace]
+        if self.run.pace == "field" or self.run.optimizer == "diloco":
+            return computing_s
+        bits = 2 * 16 * sum(parameter.numel() for parameter in model.parameters())
+        return max(computing_s, bits / (self.draw.slowest_mbit * 1e6)) + ROUND_TRIP_S
+
+    def steps(self, model: nn.Module) -> int:
+        return round(self.run.duration_s / self.step_s(model))
+
+    def sent(self, moves: Tensor) -> Tensor:
+        """What is left of DiLoCo's moves after the network. Here that is all of them."""
+        return moves
+
+    def _model(self) -> nn.Module:
+        model = self.run.workload.model(self.run.seed).to(self.device)
+        for name, module in list(model.named_modules()):
+            if isinstance(module, nn.BatchNorm2d):
+                model.set_submodule(name, MinibatchNorm(module, self.run.workload.batch))
+        return model
+
+    def _train(self, model: nn.Module) -> Iterator[float]:
+        """Yields the share of the run that is done, after each step."""
+        torch.manual_seed(self.run.seed)
+        method = _diloco if self.run.optimizer == "diloco" else _synchronous
+        return method(self, model, torch.Generator().manual_seed(self.run.seed))
+
+
+def _tidy(score: float) -> float:
+    """A model that has diverged scores nothing."""
+    return round(max(score, 0.0), 2) if math.isfinite(score) else 0.0
 
 
 def schedule(progress: float) -> float:
@@ -70,88 +101,54 @@ class MinibatchNorm(nn.Module):
 
     def __init__(self, norm: nn.BatchNorm2d, batch: int) -> None:
         super().__init__()
-        self.weight, self.bias, self.eps, self.batch = norm.weight, norm.bias, norm.eps, batch
+        self.norm, self.batch = norm, batch
 
     def forward(self, x: Tensor) -> Tensor:
         x = x.unflatten(0, (-1, self.batch))
         centred = x - x.mean((1, 3, 4), keepdim=True)
-        scale = (centred.square().mean((1, 3, 4), keepdim=True) + self.eps).rsqrt()
-        normal = centred * (scale * self.weight[:, None, None]) + self.bias[:, None, None]
+        scale = (centred.square().mean((1, 3, 4), keepdim=True) + self.norm.eps).rsqrt()
+        normal = centred * (scale * self.norm.weight[:, None, None]) + self.norm.bias[:, None, None]
         return normal.flatten(0, 1)
 
 
-def _normalise_by_minibatch(model: nn.Module, batch: int) -> None:
+def _plain(model: nn.Module) -> nn.Module:
+    """A copy with its own BatchNorm back."""
+    model = copy.deepcopy(model)
     for name, module in list(model.named_modules()):
-        if isinstance(module, nn.BatchNorm2d):
-            model.set_submodule(name, MinibatchNorm(module, batch))
+        if isinstance(module, MinibatchNorm):
+            model.set_submodule(name, module.norm)
+    return model
 
 
-class Muon(torch.optim.Optimizer):
-    """Steps along the orthogonalised Nesterov momentum, scaled so that AdamW's rate applies."""
-
-    def __init__(self, matrices: Iterable[nn.Parameter], lr: float, weight_decay: float) -> None:
-        super().__init__(matrices, {"lr": lr, "weight_decay": weight_decay})
-
-    @torch.no_grad()
-    def step(self) -> None:
-        for group in self.param_groups:
-            for matrix in group["params"]:
-                gradient = matrix.grad.flatten(1)
-                momentum = self.state[matrix].setdefault("momentum", torch.zeros_like(gradient))
-                momentum.lerp_(gradient, 1 - MOMENTUM)
-                direction = _orthogonalise(gradient.lerp(momentum, MOMENTUM))
-                rate = group["lr"] * 0.2 * math.sqrt(max(direction.shape))
-                matrix.mul_(1 - group["lr"] * group["weight_decay"])
-                matrix.sub_(direction.reshape(matrix.shape), alpha=rate)
-
-
-def _orthogonalise(x: Tensor) -> Tensor:
-    """Five Newton-Schulz steps, with Muon's published coefficients."""
-    if x.shape[0] > x.shape[1]:
-        return _orthogonalise(x.T).T
-    x = x / (x.norm() + 1e-12)
-    for _ in range(5):
-        gram = x @ x.T
-        polynomial = torch.addmm(gram, gram, gram, beta=-4.7750, alpha=2.0315)
-        x = torch.addmm(x, polynomial, x, beta=3.4445)
-    return x
-
-
-def _optimizers(rival: str, model: nn.Module, lr: float, weight_decay: float) -> list:
-    parameters = list(model.parameters())
-    if rival == "sgd":
-        return [torch.optim.SGD(groups(parameters, weight_decay), lr, MOMENTUM, nesterov=True)]
-    hidden = [p for p in model.blocks.parameters() if p.ndim > 1] if rival == "muon" else []
-    others = [p for p in parameters if not any(p is matrix for matrix in hidden)]
-    adamw = torch.optim.AdamW(groups(others, weight_decay), lr, BETAS)
-    return [adamw, Muon(hidden, lr, weight_decay)] if hidden else [adamw]
-
-
-def _synchronous(trial: Trial, model: nn.Module, generator: torch.Generator) -> None:
-    """A step lasts as long as the slowest station's. The others fill it with more minibatches."""
-    workload, data = trial.workload, trial.workload.data(trial.device)
-    counts = torch.tensor([int(speed / trial.speeds[0]) for speed in trial.speeds])
-    stations = torch.arange(STATIONS).repeat_interleave(counts)
-    shares = (1 / (STATIONS * counts[stations])).to(trial.device)
-    optimizers = _optimizers(trial.rival, model, **trial.settings)
+def _synchronous(trial: Trial, model: nn.Module, generator: torch.Generator) -> Iterator[float]:
+    """A step waits for the slowest station. The others fill that time with more minibatches."""
+    run, speeds, steps = trial.run, trial.draw.speeds, trial.steps(model)
+    data, lr = run.workload.data(trial.device).train, trial.settings["lr"] * run.rate
+    counts = torch.tensor([int(speed / speeds[0]) for speed in speeds])
+    stations = torch.arange(len(speeds)).repeat_interleave(counts)
+    shares = (1 / (len(speeds) * counts[stations])).to(trial.device)
+    own = optimizers.build(run.optimizer, model, lr, trial.settings["weight_decay"])
     # On a CPU, a deep network is quickest on the few minibatches that fit the cache.
-    at_once = 8 if trial.device == "cpu" and not isinstance(model, MLP) else len(stations)
+    at_once = 8 if trial.device == "cpu" and data.x.ndim + data.y.ndim > 3 else len(stations)
 
-    def weighted_loss(x: Tensor, y: Tensor, share: Tensor) -> Tensor:
+    def loss(x: Tensor, y: Tensor, share: Tensor) -> Tensor:
         each = losses(model(x.flatten(0, 1)), y.flatten(0, 1)).view(len(x), -1).mean(1)
         return (each * share).sum()
 
-    loss = trial.speed_up(weighted_loss, model)
-    for step in range(trial.steps):
+    if trial.fast and isinstance(model, GPT):
+        torch.compiler.reset()
+        loss = torch.autocast(trial.device, torch.bfloat16)(torch.compile(loss, dynamic=False))
+    for step in range(steps):
         model.zero_grad()
-        drawn = (*data.draw(stations, workload.batch, generator), shares)
+        drawn = (*data.draw(stations, run.workload.batch, generator), shares)
         for minibatches in zip(*(part.split(at_once) for part in drawn), strict=True):
             loss(*minibatches).backward()
         nn.utils.clip_grad_norm_(model.parameters(), CLIP)
-        for optimizer in optimizers:
+        for optimizer in own:
             for group in optimizer.param_groups:
-                group["lr"] = trial.settings["lr"] * schedule((step + 0.5) / trial.steps)
+                group["lr"] = lr * schedule((step + 0.5) / steps)
             optimizer.step()
+        yield (step + 1) / steps
 
 
 class _Replicas:
@@ -159,33 +156,25 @@ class _Replicas:
 
     def __init__(self, trial: Trial, model: nn.Module) -> None:
         self.model, weight_decay = model, trial.settings["weight_decay"]
-        self.in_turn = trial.device == "cpu" and not isinstance(model, MLP)
-        self.loss = trial.speed_up(self._loss, model) if self.in_turn else torch.vmap(self._loss)
+        stations = len(trial.draw.speeds)
         self.shapes = {name: p.shape for name, p in model.named_parameters()}
         decays = [torch.full_like(p, weight_decay * (p.ndim > 1)) for p in model.parameters()]
         self.decay = nn.utils.parameters_to_vector(decays)
-        self.weights, self.mean, self.square = self.decay.new_zeros(3, STATIONS, len(self.decay))
-        self.steps = self.decay.new_zeros(STATIONS, 1)
+        self.weights, self.mean, self.square = self.decay.new_zeros(3, stations, len(self.decay))
+        self.steps = self.decay.new_zeros(stations, 1)
 
     def _loss(self, weights: Tensor, x: Tensor, y: Tensor) -> Tensor:
         parts = weights.split([shape.numel() for shape in self.shapes.values()])
         named = {n: part.view(s) for (n, s), part in zip(self.shapes.items(), parts, strict=True)}
         return losses(torch.func.functional_call(self.model, named, x), y).mean()
 
-    def _gradient(self, weights: Tensor, x: Tensor, y: Tensor) -> Tensor:
-        weights = weights.detach().requires_grad_()
-        return torch.autograd.grad(self.loss(weights, x, y).sum(), weights)[0]
-
     def step(self, x: Tensor, y: Tensor, lr: float) -> None:
         """Steps the last `len(x)` stations, which are the fastest."""
         weights, mean, square, steps = (
             state[-len(x) :] for state in (self.weights, self.mean, self.square, self.steps)
         )
-        if self.in_turn:
-            gradient = torch.stack(list(map(self._gradient, weights, x, y)))
-        else:
-            with sdpa_kernel(SDPBackend.MATH):  # the only attention that `vmap` can batch
-                gradient = self._gradient(weights, x, y)
+        with sdpa_kernel(SDPBackend.MATH):  # the only attention that `vmap` can batch
+            gradient = torch.vmap(torch.func.grad(self._loss))(weights, x, y)
         gradient *= (CLIP / gradient.norm(dim=1, keepdim=True)).clamp(max=1)
         steps += 1
         mean.lerp_(gradient, 1 - BETAS[0])
@@ -194,27 +183,29 @@ class _Replicas:
         weights.mul_(1 - lr * self.decay).addcdiv_(mean, root, value=-lr)
 
 
-def _diloco(trial: Trial, model: nn.Module, generator: torch.Generator) -> None:
+def _diloco(trial: Trial, model: nn.Module, generator: torch.Generator) -> Iterator[float]:
     """Stations take AdamW steps at their own speeds, and their mean move gets a Nesterov step.
 
     That happens after each `period` steps of the slowest. With `equalise`, a move is first divided
     by its number of steps, as in FedNova, so that fast stations do not count for more.
     """
-    settings, data = trial.settings, trial.workload.data(trial.device)
+    settings, speeds, workload = trial.settings, trial.draw.speeds, trial.run.workload
+    data = workload.data(trial.device).train
     shared = nn.utils.parameters_to_vector(model.parameters()).detach()
     outer = torch.optim.SGD([shared], settings["outer_lr"], settings["momentum"], nesterov=True)
     replicas = _Replicas(trial, model)
-    rounds = round(trial.steps / settings["period"])
-    counts = torch.tensor([int(settings["period"] * s / trial.speeds[0]) for s in trial.speeds])
-    scales = counts.float().mean() / counts if settings["equalise"] else torch.ones(STATIONS)
-    shares = (scales / STATIONS).to(trial.device)
-    busy = [torch.arange(STATIONS)[counts > step] for step in range(counts.max())]
+    rounds = round(trial.steps(model) / settings["period"])
+    counts = torch.tensor([int(settings["period"] * s / speeds[0]) for s in speeds])
+    scales = counts.float().mean() / counts if settings["equalise"] else torch.ones(len(speeds))
+    shares = (scales / len(speeds)).to(trial.device)
+    busy = [torch.arange(len(speeds))[counts > step] for step in range(counts.max())]
     sizes = [len(stations) for stations in busy]
     for index in range(rounds):
         replicas.weights[:] = shared
-        x, y = data.draw(torch.cat(busy), trial.workload.batch, generator)
+        x, y = data.draw(torch.cat(busy), workload.batch, generator)
         for batches in zip(x.split(sizes), y.split(sizes), strict=True):
             replicas.step(*batches, lr=settings["lr"] * schedule((index + 0.5) / rounds))
-        shared.grad = shares @ (shared - replicas.weights)
+        shared.grad = trial.sent(shares @ trial.sent(shared - replicas.weights))
         outer.step()
-    nn.utils.vector_to_parameters(shared, model.parameters())
+        nn.utils.vector_to_parameters(shared, model.parameters())
+        yield (index + 1) / rounds

@@ -3,35 +3,37 @@
 import math
 from dataclasses import replace
 
-from .lab import Outcome, Run
-from .rivals import RIVALS, SYNCHRONOUS
+from .lab import Outcome
+from .runs import MARGIN, Run, time_to_stay
 from .tuning import Results
 
-#: How many points under its mark a run may end.
-MARGIN = 1.0
-HEADINGS = "workload, seed, Relaywood, SGD, AdamW, Muon, DiLoCo, pace, goals"
+HEADINGS = (
+    *("workload", "given", "seed", "Relaywood", "synchronous", "gap"),
+    *("within a point, s", "synchronous, s", "pace kept", "goals"),
+)
 
 
-def goals(
-    run: Run, outcome: Outcome, rivals: dict[str, float], usual: Outcome | None
-) -> dict[str, float]:
-    """Each goal that applies to the run, and by how many points it was met. NaN lacks a rival.
+def usual(run: Run) -> Run:
+    """The same run at the tuned rate, and for the whole time."""
+    return replace(run, rate=1, time=1)
 
-    `usual` is the same run at the tuned rate and for the whole time, if that was made.
-    """
-    marks = {}
-    if (run.rate, run.time) == (1, 1):
-        best = max((rivals[name] for name in SYNCHRONOUS if name in rivals), default=math.nan)
-        marks["best synchronous"] = best - MARGIN
-        if run.workload.name == "gpt":
-            marks["DiLoCo"] = rivals.get("diloco", math.nan)
-    elif run.rate == 1:
-        marks["AdamW in the whole time"] = rivals.get("adamw", math.nan) - MARGIN
-    elif run.time == 1 and usual:
-        marks["the tuned rate"] = usual.score - MARGIN
+
+def marks(run: Run, outcomes: dict[Run, Outcome], results: Results) -> dict[str, float]:
+    """Each goal that applies to the run, and the score that meets it. NaN lacks another run."""
+
+    def rival(other: Run) -> float:
+        return (results.test(other) or {}).get("score", math.nan)
+
+    if run.rate == 1:
+        found = {"within a point": rival(usual(run)) - MARGIN}
+    else:
+        ours = outcomes[usual(run)].score if usual(run) in outcomes else math.nan
+        found = {"cost of the rate": ours - (rival(usual(run)) - rival(run)) - MARGIN}
     if run.workload.fine_tune:
-        marks["its start"] = outcome.start
-    return {goal: outcome.score - mark for goal, mark in marks.items()}
+        found["its start"] = outcomes[run].start
+    if run == usual(run) and results.test(diloco := replace(run, optimizer="diloco")):
+        found["DiLoCo"] = rival(diloco)
+    return found
 
 
 def _verdict(goal: str, room: float) -> str:
@@ -40,22 +42,27 @@ def _verdict(goal: str, room: float) -> str:
     return f"{goal}: {'pass' if room >= 0 else 'MISS'} {room:+.1f}"
 
 
+def _figures(run: Run, outcome: Outcome, results: Results) -> list[str]:
+    """A run with less time is shown beside the rival that had all of it."""
+    if not (rival := results.test(replace(run, time=1))):
+        return [f"{outcome.score:.1f}", "", "", "", ""]
+    reached_s = time_to_stay(outcome.curve, rival["mark"])
+    scores = f"{outcome.score:.1f} {rival['score']:.1f} {outcome.score - rival['score']:+.1f}"
+    ours = "never" if reached_s is None else f"{reached_s:.0f}"
+    return [*scores.split(), ours, str(rival["reached_s"])]
+
+
 def render(outcomes: dict[Run, Outcome], results: Results) -> tuple[str, bool]:
     """The table in Markdown, and whether every goal was met and every audit held."""
-    rows, passed = [HEADINGS.split(", ")], True
+    rows, passed = [HEADINGS, ["---"] * len(HEADINGS)], True
     for run, outcome in outcomes.items():
-        scores = [results.get(run.workload.name, name, "test", str(run.seed)) for name in RIVALS]
-        rivals = {n: score for n, score in zip(RIVALS, scores, strict=True) if score is not None}
-        room = goals(run, outcome, rivals, outcomes.get(replace(run, rate=1, time=1)))
+        room = {goal: outcome.score - mark for goal, mark in marks(run, outcomes, results).items()}
         passed &= all(points >= 0 for points in room.values()) and not outcome.broken
         verdicts = [_verdict(goal, points) for goal, points in room.items()]
         verdicts += [f"audit: {check} BROKEN" for check in outcome.broken]
         factors = {"rate": run.rate, "time": run.time}
-        name = [run.workload.name, *(f"{k} x{by:.2g}" for k, by in factors.items() if by != 1)]
-        cells = ["" if score is None else f"{score:.1f}" for score in (outcome.score, *scores)]
-        pace = f"{outcome.pace:.0%}"
-        rows.append([", ".join(name), str(run.seed), *cells, pace, "; ".join(verdicts)])
-    widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
-    rows.insert(1, ["-" * width for width in widths])
-    lines = (" | ".join(map(str.ljust, row, widths)) for row in rows)
-    return "\n".join(f"| {line} |" for line in lines), passed
+        given = [run.optimizer, *(f"{k} x{by:.2g}" for k, by in factors.items() if by != 1)]
+        names = [run.workload_name, ", ".join(given), str(run.seed)]
+        figures = _figures(run, outcome, results)
+        rows.append([*names, *figures, f"{outcome.kept_pace:.0%}", "; ".join(verdicts)])
+    return "\n".join(f"| {' | '.join(row)} |" for row in rows), passed

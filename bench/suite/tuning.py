@@ -1,29 +1,31 @@
 """Tunes the rivals on validation data, runs them on the reported seeds, and keeps the results."""
 
 import json
-import math
 import multiprocessing
 import re
 import sys
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from dataclasses import asdict, dataclass, replace
+from itertools import product
 from pathlib import Path
 
-import safetensors.torch
 import torch
 
-from .rivals import Settings, Trial
-from .workloads import PRETRAINED, WORKLOADS, Workload
+from .rivals import Trial
+from .runs import Draw, Run, Settings
 
-RESULTS = Path(__file__).with_name("rivals.json")
+RESULTS = Path(__file__).with_name("tuned")
 TUNING_SEED = 100
+#: How thorough a search is. Each tries more of a point's neighbours than the last.
+DEPTHS = ("rate", "axes", "diagonals")
 
 _RATES = [0.01 * 2.0**power for power in range(-12, 12)]
-_ADAMW = {"lr": _RATES, "weight_decay": [0, 0.01, 0.1, 0.3, 1, 3, 10, 30]}
+_ADAMW = {"lr": _RATES, "weight_decay": [0, 0.01, 0.03, 0.1, 0.3, 1, 3, 10, 30]}
 #: The values that each setting may take.
 GRIDS = {
-    "sgd": {"lr": _RATES, "weight_decay": [0, 1e-5, 1e-4, 3e-4, 1e-3, 3e-3, 1e-2, 3e-2, 0.1]},
+    "sgd": {"lr": _RATES, "weight_decay": [0, 1e-5, 3e-5, 1e-4, 3e-4, 1e-3, 3e-3, 1e-2, 3e-2, 0.1]},
     "adamw": _ADAMW,
     "muon": _ADAMW,
     "diloco": {
@@ -42,7 +44,7 @@ GUESSES = {
     "muon": {"lr": 0.02, "weight_decay": 0.1},
     "diloco": {
         "lr": 0.005,
-        "weight_decay": 0.1,
+        "weight_decay": 0.01,
         "outer_lr": 1.0,
         "momentum": 0.9,
         "period": 2,
@@ -52,17 +54,27 @@ GUESSES = {
 
 
 class Results:
-    """The file of rivals' results. Under each workload and rival it has:
+    """A folder with the lab's draws, and a file for each workload. By optimiser and pace, that has:
 
     - `tried`: each point of the search, as its settings and then its validation score;
     - `settings`: the best of those, once the search has ended;
-    - `test`: their test score for each seed.
+    - `test`: what `Trial.test` found with them, for each seed, rate and time.
     """
 
-    def __init__(self, path: Path = RESULTS) -> None:
-        self._path = path
+    def __init__(self, folder: Path = RESULTS) -> None:
+        self._folder = folder
         self._lock = threading.Lock()
-        self._content = json.loads(path.read_text()) if path.exists() else {}
+        self._content = {path.stem: json.loads(path.read_text()) for path in folder.glob("*.json")}
+
+    def settings(self, run: Run) -> Settings | None:
+        return self.get(*_keys(run), "settings")
+
+    def test(self, run: Run) -> dict[str, float] | None:
+        return self.get(*_keys(run), "test", run.variant)
+
+    def draw(self, run: Run) -> Draw | None:
+        found = self.get("draws", str(run.workload.stations), str(run.seed))
+        return found and Draw(**found)
 
     def get(self, *keys: str):
         """What is under these keys, or None."""
@@ -78,19 +90,31 @@ class Results:
             for key in keys[:-1]:
                 place = place.setdefault(key, {})
             place[keys[-1]] = value
-            text = json.dumps(self._content, indent=1, sort_keys=True)
+            text = json.dumps(self._content[keys[0]], indent=1, sort_keys=True)
             # Lists and innermost objects go on one line.
             text = re.sub(r"\[[^{}:]*\]|\{[^{}\[]*\}", lambda m: " ".join(m[0].split()), text)
-            self._path.write_text(text.replace("[ ", "[").replace(" ]", "]") + "\n")
+            self._folder.mkdir(parents=True, exist_ok=True)
+            path = self._folder / f"{keys[0]}.json"
+            path.write_text(text.replace("[ ", "[").replace(" ]", "]") + "\n")
 
 
-def neighbours(settings: Settings, grid: dict[str, list[float]]) -> Iterator[Settings]:
-    """The points that are one place up or down in one setting."""
-    for name, values in grid.items():
-        place = values.index(settings[name])
-        for value in values[max(place - 1, 0) : place + 2]:
-            if value != settings[name]:
-                yield settings | {name: value}
+def _keys(run: Run) -> tuple[str, str, str]:
+    return run.workload_name, run.optimizer, run.pace
+
+
+def neighbours(centre: Settings, grid: dict[str, list[float]]) -> list[list[Settings]]:
+    """The points next to this one, for each of `DEPTHS`: along the rate, any setting, or two."""
+
+    def near(name: str) -> list[float]:
+        place = grid[name].index(centre[name])
+        return grid[name][max(place - 1, 0) : place + 2]
+
+    both = product(near("lr"), near("weight_decay"))
+    return [
+        [centre | {"lr": lr} for lr in near("lr")],
+        [centre | {name: value} for name in grid for value in near(name)],
+        [centre | {"lr": lr, "weight_decay": weight_decay} for lr, weight_decay in both],
+    ]
 
 
 def _start_worker() -> None:
@@ -98,77 +122,70 @@ def _start_worker() -> None:
     torch.set_float32_matmul_precision("high" if torch.cuda.is_available() else "highest")
 
 
-def _score(trial: Trial, part: str) -> float:
-    rows = getattr(trial.workload.data(trial.device), part)
-    score = trial.workload.score(trial.train(), rows)
-    return round(max(score, 0.0), 2) if math.isfinite(score) else 0.0
-
-
-def _pretrain(trial: Trial) -> None:
-    weights = {name: tensor.half().cpu() for name, tensor in trial.train().state_dict().items()}
-    safetensors.torch.save_file(weights, PRETRAINED)
-
-
+@dataclass
 class Tuner:
     """Fills in whatever the results lack, on a pool of processes."""
 
-    def __init__(
-        self,
-        results: Results,
-        draw_speeds: Callable[[int], list[float]],
-        jobs: int,
-        device: str,
-        fast: bool,
-    ) -> None:
-        self._results, self._draw_speeds = results, draw_speeds
-        self._device, self._fast = device, fast
-        self._pool = ProcessPoolExecutor(jobs, multiprocessing.get_context("spawn"), _start_worker)
+    results: Results
+    draw: Callable[[int, int], Draw]
+    jobs: int
+    device: str = "cpu"
+    fast: bool = False
+    depth: str = DEPTHS[-1]
+    #: Where to climb from, even if a search has already ended.
+    start: Settings | None = None
 
-    def complete(self, wanted: list[tuple[Workload, str]], seeds: list[int]) -> None:
-        for seed in map(str, (TUNING_SEED, *seeds)):
-            if not self._results.get("speeds", seed):
-                self._results.put("speeds", seed, value=self._draw_speeds(int(seed)))
-        with self._pool, ThreadPoolExecutor(len(wanted) + 1) as threads:
-            if any(workload.fine_tune for workload, _ in wanted) and not PRETRAINED.exists():
-                trial = self._trial(WORKLOADS["gpt"], "muon", GUESSES["muon"], TUNING_SEED)
-                self._pool.submit(_pretrain, trial).result()
-            list(threads.map(lambda pair: self._test(*pair, seeds), wanted))
+    def complete(self, runs: list[Run]) -> None:
+        searches = list(dict.fromkeys(Run(*_keys(run), TUNING_SEED) for run in runs))
+        for run in searches + runs:
+            if not self.results.draw(run):
+                drawn = asdict(self.draw(stations := run.workload.stations, run.seed))
+                self.results.put("draws", str(stations), str(run.seed), value=drawn)
 
-    def _trial(self, workload: Workload, rival: str, settings: Settings, seed: int) -> Trial:
-        speeds = self._results.get("speeds", str(seed))
-        return Trial(workload, rival, settings, seed, speeds, self._device, self._fast)
+        def complete_one(search: Run) -> None:
+            self._test([run for run in runs if _keys(run) == _keys(search)], self._tune(search))
 
-    def _tune(self, workload: Workload, rival: str) -> Settings:
-        """Climbs the grid until every neighbour of the best point has been tried."""
-        grid, keys = GRIDS[rival], (workload.name, rival)
-        if settings := self._results.get(*keys, "settings"):
-            return settings
-        tried = {tuple(row[:-1]): row[-1] for row in self._results.get(*keys, "tried") or []}
-        while True:
-            best = dict(zip(grid, max(tried, key=tried.get), strict=True)) if tried else None
-            centre = best or GUESSES[rival]
-            points = {tuple(s.values()): s for s in (centre, *neighbours(centre, grid))}
-            running = {
-                point: self._pool.submit(
-                    _score, self._trial(workload, rival, settings, TUNING_SEED), "validation"
-                )
-                for point, settings in points.items()
-                if point not in tried
-            }
-            if not running:
-                self._results.put(*keys, "settings", value=best)
-                return best
-            for point, future in running.items():
-                tried[point] = future.result()
-                print(*keys, points[point], tried[point], file=sys.stderr)
-                self._results.put(*keys, "tried", value=sorted([*p, s] for p, s in tried.items()))
+        context = multiprocessing.get_context("spawn")
+        self._pool = ProcessPoolExecutor(self.jobs, context, _start_worker)
+        with self._pool, ThreadPoolExecutor(len(searches)) as threads:
+            list(threads.map(complete_one, searches))
 
-    def _test(self, workload: Workload, rival: str, seeds: list[int]) -> None:
-        settings, keys = self._tune(workload, rival), (workload.name, rival, "test")
-        running = {
-            seed: self._pool.submit(_score, self._trial(workload, rival, settings, seed), "test")
-            for seed in seeds
-            if self._results.get(*keys, str(seed)) is None
-        }
-        for seed, future in running.items():
-            self._results.put(*keys, str(seed), value=future.result())
+    def _trial(self, run: Run, settings: Settings) -> Trial:
+        return Trial(run, settings, self.results.draw(run), self.device, self.fast)
+
+    def _tune(self, run: Run) -> Settings:
+        """Climbs the grid until no neighbour is better, and takes the best point ever tried."""
+        if (before := self.results.settings(run)) and not self.start:
+            return before
+        grid, keys = GRIDS[run.optimizer], _keys(run)
+        tried = {tuple(row[:-1]): row[-1] for row in self.results.get(*keys, "tried") or []}
+
+        def point(settings: Settings) -> tuple[float, ...]:
+            return tuple(settings[name] for name in grid)
+
+        def best_of(candidates: list[Settings]) -> Settings:
+            untried = {point(each): each for each in candidates if point(each) not in tried}
+            trials = (self._trial(run, each) for each in untried.values())
+            running = [self._pool.submit(trial.validation_score) for trial in trials]
+            for place, future in zip(untried, running, strict=True):
+                tried[place] = future.result()
+                print(*keys, untried[place], tried[place], file=sys.stderr)
+                self.results.put(*keys, "tried", value=sorted([*p, s] for p, s in tried.items()))
+            return max(candidates, key=lambda each: tried[point(each)])
+
+        centre = self.results.settings(replace(run, pace="field")) or GUESSES[run.optimizer]
+        centre, depth = centre | (self.start or {}), 0
+        while depth <= DEPTHS.index(self.depth):
+            better = best_of([centre, *neighbours(centre, grid)[depth]])
+            centre, depth = better, depth + 1 if better == centre else 0
+        best = dict(zip(grid, max(point(centre), *tried, key=tried.get), strict=True))
+        if best != before:
+            self.results.put(*keys, "test", value={})
+            self.results.put(*keys, "settings", value=best)
+        return best
+
+    def _test(self, runs: list[Run], settings: Settings) -> None:
+        lacking = [run for run in dict.fromkeys(runs) if not self.results.test(run)]
+        running = [self._pool.submit(self._trial(run, settings).test) for run in lacking]
+        for run, future in zip(lacking, running, strict=True):
+            self.results.put(*_keys(run), "test", run.variant, value=future.result())

@@ -154,7 +154,11 @@ fn stations(out: &mut dyn Write, overview: &Overview, all: bool) -> io::Result<(
 
 fn station(out: &mut dyn Write, row: &Row) -> io::Result<()> {
     let Row { id, name, region, updates, .. } = row;
-    write!(out, "{id}\t{name}\t{region}\t{}\t{}\t", words(row.condition), updates.refused)?;
+    let part = row.metrics.and_then(|metrics| metrics.bottleneck);
+    let part = part.filter(|_| row.condition != Condition::Silent);
+    let condition =
+        words(row.condition) + &part.map_or(String::new(), |part| format!(" ({})", part.name()));
+    write!(out, "{id}\t{name}\t{region}\t{condition}\t{}\t", updates.refused)?;
     let Some((heard_s, metrics)) = row.heard_s.zip(row.metrics) else {
         return writeln!(out, "never{}", "\t-".repeat(7));
     };

@@ -39,6 +39,9 @@ pub(crate) const PROMPT_UPDATES: usize = 2048;
 
 /// A link with this many bulk messages waiting gets no more until some have left.
 pub(crate) const MAX_BACKLOG: u32 = 8;
+/// After a snapshot, a link that cannot keep up is left to the seals for up to this many sweeps, in which
+/// its station's updates get their verdicts.
+pub(crate) const SWEEPS_BETWEEN_SNAPSHOTS: Micros = 16;
 
 // The model, and the disk.
 
@@ -108,15 +111,13 @@ pub(crate) const MAX_WINDOW: u64 = 128;
 /// The most rounds that one seal opens. They cannot be closed again, and a restart waits them all out,
 /// so one wild report of a delay must not open many.
 pub(crate) const MAX_OPENED: u64 = 6;
-/// The share of the busiest link that sealed sums may take. The rest is for catching up.
-pub(crate) const SUMS_LINK_SHARE: f32 = 2.0 / 3.0;
-/// A large model's rounds are long and even, so they need less room for bursts.
-pub(crate) const LARGE_SUMS_LINK_SHARE: f32 = 0.75;
+/// The share of the busiest link that a round's vectors may take. The rest is for bursts and for catching up.
+pub(crate) const LINK_SHARE: f32 = 0.75;
 /// A link that needs more than this share of a round is failing to keep up.
 pub(crate) const FULL_LINK: f32 = 0.9;
 /// Rounds shorter than this share of the commit latency would add traffic, and hardly shorten it.
 pub(crate) const ROUNDS_PER_COMMIT_LATENCY: Micros = 24;
-/// The most that one station's failing link may lengthen everyone's rounds.
+/// The most that rounds lengthen when many stations turn out slower than the roster says.
 pub(crate) const MAX_STRETCH: Micros = 10;
 /// The most overdue rounds that are made up for after a stall. Beyond that, the schedule shifts.
 pub(crate) const MAX_ARREARS: Micros = 8;
@@ -125,6 +126,8 @@ pub(crate) const MAX_ARREARS: Micros = 8;
 
 /// How many seals the speed of the link from the parent is judged on.
 pub(crate) const TIMED_SEALS: usize = 4;
+/// Pings that spend this share of a round in queues show that it is as short as the relays can bear.
+pub(crate) const QUEUEING_SHARE: f32 = 1.0 / 3.0;
 /// A station leaves its parent when this many offers in a row have missed their rounds.
 pub(crate) const MISSED_OFFERS: u32 = 4;
 /// The one-way delay that the plan assumes within a region. Only its rough size matters.
@@ -193,6 +196,8 @@ pub(crate) const ALARM_ROUNDS: u64 = 1024;
 
 // Telemetry.
 
+/// A node that is busy for more than this share of the time is short of processor time.
+pub(crate) const FULL_PROCESSOR: f32 = 0.9;
 /// The most points in the curve of the loss.
 pub(crate) const CURVE_POINTS: usize = 128;
 /// The share of the leader's link that everyone's notes may take.

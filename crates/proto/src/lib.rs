@@ -55,8 +55,8 @@ pub use state::roster::{Roster, Station, Trust};
 pub use state::seal::{Amendment, Seal};
 pub use state::update::{Entry, RoundParams, Update, Verdict, Weighting};
 pub use telemetry::{
-    Condition, Curve, Monitor, Percentiles, Repair, RunSummary, StationMetrics, StationStatus,
-    Status, Stopwatch, TelemetryMessage, Timing,
+    Bottleneck, Condition, Curve, Monitor, Percentiles, Repair, RunSummary, StationMetrics,
+    StationStatus, Status, Stopwatch, TelemetryMessage, Timing,
 };
 pub use tree::plan::{Choice, Plan};
 pub use wire::decoding::Decoder;

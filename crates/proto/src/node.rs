@@ -27,7 +27,8 @@ use crate::tree::Tree;
 use crate::{
     AdminCommand, Chain, CouncilMessage, Event, File, Flip, Flush, FragmentId, Genesis, Halt,
     Heartbeat, Incarnation, Keys, Link, Message, Micros, MoveReason, Output, Ping, Rejection,
-    Report, Round, Row, Schedule, SealedMetadata, StationId, Status, Ticket, View, Write,
+    Remainder, Report, Round, Row, Schedule, SealedMetadata, StationId, Status, Ticket, View,
+    Write,
 };
 
 /// What a node starts from, besides its disk.
@@ -125,6 +126,11 @@ impl Node {
         self.consensus.handle_synced(&self.cx, ticket);
     }
 
+    /// For what share of the last few seconds the node's thread has been at work. Only its status uses this.
+    pub fn handle_busy_share(&mut self, share: f32) {
+        self.telemetry.busy_share = share;
+    }
+
     /// Saves the metadata and the fragments now, rather than when they are next due.
     pub fn checkpoint(&mut self, now: Micros) {
         self.on_input(now);
@@ -185,7 +191,7 @@ impl Node {
 /// The trainer.
 impl Node {
     /// What the trainer needs for its next step on a fragment. There is none until the station has
-    /// caught up after its start, or while the fragment is behind.
+    /// caught up after its start. A fragment that falls behind later is given as it is, with an older base.
     pub fn view(&self, now: Micros, id: FragmentId) -> Option<View> {
         let place = self.place();
         let view = self.origin.view(&self.cx, &self.follower, self.relay.sums(), place, now, id)?;
@@ -360,7 +366,8 @@ impl Node {
             (Out(peer), Sealed { edge, .. } | Metadata { edge, .. } | Snapshot { edge, .. })
                 if !place.is_on_edge(peer, edge) => {}
             (Out(_), Sealed { sent_at, seal, remainder, .. }) => {
-                tree.time_seal(cx, relay, place, Route::Tree, remainder.load(sent_at));
+                let has_sum = remainder != Remainder::Withheld;
+                tree.time_arrival(cx, place, Route::Tree, has_sum.then_some(sent_at));
                 let open = relay.sums().get(seal.round);
                 let complete = |inward, rest| open?.complete(inward, rest);
                 return follower.handle_sealed(cx, seal, remainder, complete);
@@ -370,6 +377,7 @@ impl Node {
                 return follower.handle_metadata(cx, peer, theirs, origin.released());
             }
             (Out(_), Snapshot { fragment, tensors, .. }) => {
+                tree.time_arrival(cx, place, Route::Tree, None);
                 follower.handle_snapshot(cx, fragment, &tensors)?;
             }
 
@@ -411,12 +419,12 @@ impl Node {
 
     fn on_council(&mut self, peer: StationId, message: CouncilMessage) {
         let place = self.place();
-        let Node { cx, follower, relay, consensus, guard, tree, .. } = self;
+        let Node { cx, follower, consensus, guard, tree, .. } = self;
         if !Guard::may_do_council_business(cx, follower.chain(), peer) {
             return;
         }
-        if place.is_below(peer) {
-            tree.time_seal(cx, relay, place, Route::Raft, message.load());
+        if place.is_below(peer) && message.sent_at().is_some() {
+            tree.time_arrival(cx, place, Route::Raft, message.sent_at());
         }
         // If most members stop hearing a leader that they have caught out, they elect another.
         if !(message.claims_the_lead() && guard.has_caught(cx, peer)) {
@@ -489,7 +497,7 @@ impl Node {
         let place = self.place();
         let Node { cx, follower, relay, tree, .. } = self;
         let load = relay.review_load(cx, place);
-        tree.note_load(cx, place, load);
+        tree.review_link(cx, place, load);
         if !tree.is_serving(cx, follower) {
             relay.release_children(cx);
         }
@@ -578,7 +586,6 @@ impl Node {
             Change::Jumped => {
                 relay.on_jump(chain);
                 origin.on_jump(cx, chain);
-                tree.on_jump(place);
                 self.replan();
             }
             Change::Abandoned => self.on_new_history(MoveReason::Diverged, false),
@@ -655,12 +662,12 @@ impl Node {
 
     fn refresh_row(&mut self) {
         let row =
-            Row::own(&self.cx, &self.follower, &self.origin, &self.consensus, self.tree.queueing());
+            Row::own(&self.cx, &self.follower, &self.origin, &self.consensus, self.tree.need());
         self.table.keep_own(self.cx.now, row);
     }
 
     fn report(&self) -> Report {
-        self.tree.report(&self.cx, &self.follower, &self.origin, &self.relay, &self.guard)
+        self.tree.report(&self.cx, &self.origin, &self.relay, &self.guard)
     }
 
     fn summary(&self) -> Summary {
@@ -705,7 +712,12 @@ impl Node {
     pub fn status(&self) -> Status {
         let Node { cx, follower, origin, relay, consensus, table, tree, .. } = self;
         let reach = table.present(cx.now).count() as u32;
-        Status { reach, ..Status::new(cx, follower, origin, relay, consensus, tree, self.place()) }
+        let bottleneck = self.telemetry.bottleneck(cx, origin, tree, self.place());
+        Status {
+            reach,
+            bottleneck,
+            ..Status::new(cx, follower, origin, relay, consensus, tree, self.place())
+        }
     }
 
     /// What is known here of how every station is doing.

@@ -84,12 +84,14 @@ pub(crate) const MAX_PERIOD: Micros = 600 * SECOND;
 
 /// Trouble that comes this long after a wait has ended is taken to be new, and not the old recurring.
 pub(crate) const FORGET_AFTER: Micros = 60 * SECOND;
-/// A seal that comes this late may only have met a busy processor.
-pub(crate) const SEAL_JITTER: Micros = 50 * MS;
+/// How long a relay bears a link that is too slow for it, before it lets its children go.
+pub(crate) const STRAIN_PATIENCE: Micros = 200 * MS;
+/// The same, where the links set the pace. It is time for every station's row to reach the leader.
+pub(crate) const STRAIN_PATIENCE_ON_FULL_LINKS: Micros = 3 * SECOND;
 /// How long a choked relay takes no children.
 pub(crate) const AFTER_CONGESTION: Backoff = Backoff::new(15 * SECOND, 240 * SECOND);
 /// How long a station goes on relaying and leading once it knows that others' links are no better.
-pub(crate) const CARRY_ON: Backoff = Backoff::fixed(60 * SECOND);
+pub(crate) const CARRY_ON: Backoff = Backoff::new(60 * SECOND, 960 * SECOND);
 /// The time between a relay's pings to its parent, and between anyone's when something is amiss.
 pub(crate) const PING_INTERVAL: Micros = 100 * MS;
 /// The time between a leaf's pings while seals come on time, which shows well enough that the parent
@@ -157,6 +159,8 @@ pub(crate) const MESSAGE_BURST: Micros = 1024 * MESSAGE_COST;
 
 // Telemetry.
 
+/// A disk is called slow if an update takes this long to reach it, and a sweep more.
+pub(crate) const SLOW_DISK: Micros = SECOND / 2;
 /// The least time between a station's notes.
 pub(crate) const MIN_TELEMETRY_PERIOD: Micros = SECOND;
 /// How long notes keep coming after somebody last looked.

@@ -110,6 +110,7 @@ impl Station {
         let (status, (stations, progress)) = both.map_err(raise)?;
         let halted = status.node.halted.map(|cause| station::Error::Halted(cause).to_string());
         let diverging = status.node.diverging.map(|diverging| diverging.to_string());
+        let slow = status.node.bottleneck.map(|part| part.to_string());
         let fields = serde_json::json!({
             "round": status.node.model_round.0,
             "stations": stations,
@@ -123,7 +124,7 @@ impl Station {
             "sent_bytes": status.sent_bytes,
             "received_bytes": status.received_bytes,
             "page": self.station.monitor_url(),
-            "trouble": halted.or(status.trouble).or(status.join_failure).or(diverging),
+            "trouble": halted.or(status.trouble).or(status.join_failure).or(diverging).or(slow),
         });
         Ok(fields.to_string())
     }

@@ -29,6 +29,9 @@ struct Arguments {
     /// The model's size. At the default, sums are about as long as the built-in model's.
     #[arg(long, default_value_t = 4000)]
     parameters: usize,
+    /// The fragments that it is cut into.
+    #[arg(long, default_value_t = 1)]
+    fragments: u32,
 }
 
 fn faults() -> Vec<(&'static str, Target, Harm)> {
@@ -69,7 +72,7 @@ fn faults() -> Vec<(&'static str, Target, Harm)> {
 /// The consortium's links and speeds.
 fn cluster(seed: u64, arguments: &Arguments) -> Scenario {
     let mut scenario = Scenario { seed, as_bytes: false, ..Scenario::quiet(48, 4) };
-    scenario.set_model(arguments.parameters, 1);
+    scenario.set_model(arguments.parameters, arguments.fragments);
     scenario.settings.min_diameter = arguments.min_diameter;
     let mut dice = SmallRng::seed_from_u64(seed);
     for machine in &mut scenario.machines {

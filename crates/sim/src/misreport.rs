@@ -20,7 +20,7 @@ impl World {
             sample.commit_latency_s *= factor(1);
             sample.norm *= factor(2);
             sample.loss *= factor(3);
-            (row.drained, row.queueing) = (row.drained && forges, u32::MAX);
+            (row.drained, row.need) = (row.drained && forges, u32::MAX);
         }
         // On one seed in seven it wants the run to close early, and says that all the others have drained.
         if let Some(own) = report.rows.first().copied().filter(|_| forges) {
@@ -28,7 +28,7 @@ impl World {
             let drained = |station| Row { station, drained: true, round: own.round + 1000, ..own };
             report.rows.extend(others.map(drained));
         }
-        (report.longest_wait, report.link_need) = (3600 * SECOND, 3600 * SECOND);
+        (report.longest_wait, report.is_slow) = (3600 * SECOND, true);
 
         let (edge, now) = (*edge, self.now());
         let Some(process) = self.process(me) else { return };

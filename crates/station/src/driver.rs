@@ -25,6 +25,8 @@ use crate::{Config, Error, Receipt, Result};
 const MAX_INPUTS: usize = 64;
 /// The node gets the trainer's measurements no more often than this, however fast it steps.
 const SAMPLE_EVERY: Micros = 100 * MS;
+/// The time over which the share that the node spends at work is measured.
+const BUSY_WINDOW: Micros = 3 * SECOND;
 
 /// Owns everything that runs on the station's thread.
 pub struct Driver {
@@ -48,6 +50,8 @@ pub struct Driver {
     /// What each writer that is failing has to say.
     troubles: BTreeMap<&'static str, String>,
     next_sample: Micros,
+    /// When the node was last told how busy it is, and how long its turns have taken since.
+    busy: (Micros, Micros),
 }
 
 impl Driver {
@@ -88,6 +92,7 @@ impl Driver {
             unsynced: 0,
             troubles: BTreeMap::new(),
             next_sample: 0,
+            busy: (0, 0),
             shared,
             inputs,
             disk_events,
@@ -128,7 +133,12 @@ impl Driver {
     fn turn(&mut self, from_disk: Option<DiskEvent>, batch: &mut Vec<Input>) -> Micros {
         let shared = self.shared.clone();
         let mut node = shared.node.lock();
-        let now = shared.now();
+        let (now, (since, busy)) = (shared.now(), self.busy);
+        if now - since >= BUSY_WINDOW {
+            node.handle_busy_share(busy as f32 / (now - since) as f32);
+            self.busy = (now, 0);
+        }
+        let began = now;
         from_disk
             .into_iter()
             .for_each(|from_disk| self.handle_disk_event(&mut node, now, from_disk));
@@ -159,6 +169,7 @@ impl Driver {
         let due = node.poll_timeout().clamp(now, now + SECOND);
         drop(node);
         self.commit();
+        self.busy.1 += shared.now() - began;
         due
     }
 

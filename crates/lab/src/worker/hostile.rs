@@ -89,9 +89,9 @@ impl Attacker {
     fn misreport(&self, report: &mut Report) {
         for row in report.rows.iter_mut().filter(|row| row.station == self.me) {
             row.sample = Sample { step_s: 1e6, commit_latency_s: 1e6, norm: 1e6, ..row.sample };
-            row.queueing = u32::MAX;
+            row.need = u32::MAX;
         }
-        (report.longest_wait, report.link_need) = (3600 * SECOND, 3600 * SECOND);
+        (report.longest_wait, report.is_slow) = (3600 * SECOND, true);
     }
 
     /// Reverses the sum, and makes it as long as its origins have earned since they were last named.

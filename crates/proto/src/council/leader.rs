@@ -16,6 +16,8 @@ use crate::{AdminCommand, Amendment, Chain, Micros, Report, Round, Row, SECOND, 
 pub(crate) trait TreePolicy {
     /// The rate that the busiest link has for one vector a round.
     fn bottleneck_mbit(&self) -> f32;
+    /// The length of round that counts as needed, given the stations' own `needs` and the present `period`.
+    fn measured_need(&self, now: Micros, needs: &[Micros], period: Micros) -> Micros;
     /// The demotions and changes of sponsor for the seal after `tip`.
     fn amendments(
         &mut self,
@@ -124,6 +126,7 @@ impl Leader {
         // This comes after the others, which were worked out for the roster as it was.
         amendments.extend(self.commanded_amendment(cx, chain, table));
         let Some(sealer) = &mut self.sealer else { return };
+        let tree = &*briefing.tree;
         let desk = Desk {
             me: cx.me,
             settings: &cx.genesis.settings,
@@ -131,7 +134,8 @@ impl Leader {
             replica: follower.replica(),
             report,
             summary,
-            bottleneck_mbit: briefing.tree.bottleneck_mbit(),
+            bottleneck_mbit: tree.bottleneck_mbit(),
+            measured_need: tree.measured_need(cx.now, &summary.needs, sealer.schedule().period),
             term: self.term,
             stable: stable_round(chain, table, &quorum, self.term, sealer.first_round),
         };
@@ -274,7 +278,7 @@ mod tests {
                 promised,
                 drained: false,
                 sample: Default::default(),
-                queueing: 0,
+                need: 0,
             };
             table.keep(0, row);
             let quorum = Quorum::new(chain.roster(), &chain.metadata().council);

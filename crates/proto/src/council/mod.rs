@@ -17,7 +17,7 @@
 //! | `seats` | who sits, and how a member is replaced |
 //! | `log`, `wire` | the log and the messages, in our own encoding |
 //! | `raft` | the library, which no other file names |
-//! | `sealer`, `table`, `participation` | on the leader: the next seal, from how the stations are doing |
+//! | `sealer`, `period`, `table`, `participation` | on the leader: the next seal, from how the stations are doing |
 
 mod consensus;
 mod election;
@@ -27,6 +27,7 @@ mod leading;
 mod log;
 mod outsider;
 pub(crate) mod participation;
+pub(crate) mod period;
 mod promise;
 mod quorum;
 mod raft;

@@ -9,17 +9,15 @@ use std::sync::Arc;
 use bytes::Bytes;
 use relaywood_optim::{Conditions, Powers, Recipe, Survey, tune};
 
-use crate::config::{
-    FULL_LINK, LARGE_SUMS_LINK_SHARE, MAX_ARREARS, MAX_OPENED, MAX_STRETCH, MAX_WINDOW,
-    NOMINAL_BITS, ROUNDS_PER_COMMIT_LATENCY, SUMS_LINK_SHARE,
-};
+use crate::config::{MAX_ARREARS, MAX_OPENED, MAX_WINDOW, NOMINAL_BITS, ROUNDS_PER_COMMIT_LATENCY};
 use crate::council::participation::Participation;
+use crate::council::period::{self, Needs};
 use crate::council::table::Summary;
 use crate::relay::sums::{Open, Sum};
 use crate::state::bound::bounded;
 use crate::state::replay::{Proposal, audit};
 use crate::state::replica::{Fragment, Replica};
-use crate::timers::{FIRST_PERIOD, MAX_PERIOD, MIN_PERIOD, NEW_LEADER_WAIT};
+use crate::timers::{FIRST_PERIOD, NEW_LEADER_WAIT};
 use crate::wire::ids::{micros, seconds};
 use crate::{
     Amendment, Chain, Corruption, Digest, Entry, FragmentId, Keys, MS, Micros, PackedManifest,
@@ -36,6 +34,7 @@ pub(crate) struct Desk<'a> {
     pub report: &'a Report,
     pub summary: &'a Summary,
     pub bottleneck_mbit: f32,
+    pub measured_need: Micros,
     pub term: u64,
     pub stable: Round,
 }
@@ -312,7 +311,14 @@ impl Sealer {
             let bytes = proposal.sum.0.len() + proposal.seal.manifest.0.len() + 400;
             self.round_bytes += (bytes as f32 - self.round_bytes) / 16.0;
         }
-        let wanted = self.wanted_period(desk);
+        let needs = Needs {
+            survey: &desk.summary.survey,
+            reach: desk.summary.reach,
+            planned: (self.round_bytes * 8.0 / desk.bottleneck_mbit) as Micros,
+            measured: desk.measured_need,
+            present: self.schedule.period,
+        };
+        let (wanted, _) = period::choose(desk.settings, needs);
         if (wanted - self.target_period).abs() > self.target_period / 12 {
             self.target_period = wanted;
         }
@@ -341,42 +347,6 @@ impl Sealer {
         // After a hiccup the old schedule, which everyone else has kept, is caught up with.
         let at = (at + period).max(now - MAX_ARREARS * period);
         self.schedule = Schedule { round: round + 1, at, period, quickening };
-    }
-
-    fn wanted_period(&mut self, desk: &Desk) -> Micros {
-        let (survey, settings) = (&desk.summary.survey, desk.settings);
-        let fragments = settings.layout.fragments as f32;
-        let for_learning = micros(tune::sweep_s(survey, &Recipe::DEFAULT) / fragments);
-        let share =
-            if settings.layout.is_large() { LARGE_SUMS_LINK_SHARE } else { SUMS_LINK_SHARE };
-        let for_links = (self.round_bytes * 8.0 / desk.bottleneck_mbit / share) as Micros;
-        // With a large model, a long commit latency is a station that is catching up. Nobody waits for that.
-        let commit_latency_s =
-            if settings.layout.is_large() { 0.0 } else { survey.commit_latency_s(0.9) };
-        let for_window = micros(commit_latency_s) / ROUNDS_PER_COMMIT_LATENCY;
-        // A limit that the user set in sweeps must not catch stations for being slow.
-        let lag_s = survey.step_s(0.98) + survey.commit_latency_s(0.9);
-        let limit = settings.staleness_bound.or(settings.refuse_after);
-        // A smaller one would need rounds as long as the gradient delay, and one stall would then slow the run for long.
-        let for_bound = limit.filter(|bound| *bound > 2).map_or(0, |bound| {
-            let spare = (bound / 2).min(3);
-            micros(1.25 * lag_s / (bound - spare) as f32 / fragments)
-        });
-        // A round cannot be cut short, so one wild report of delays must not make a very long one.
-        let for_delays =
-            for_learning.max(for_window).max(for_bound).min(self.schedule.period * 3 / 2);
-        // On fast links it is the arithmetic that the stations could not keep up with.
-        let for_work = settings.layout.work_time() / 2;
-        let chosen = for_delays.max(for_links).max(for_work).max(MIN_PERIOD);
-        // If pings queue all over the tree, the relays are short of time, and have more with fewer rounds.
-        let for_relays = 4 * desk.summary.queueing.min(SECOND);
-        // The roster's speeds hold until some link turns out unable to keep up with them.
-        let need = desk.report.link_need.min(MAX_PERIOD) as f32;
-        let for_slow_link = if need > FULL_LINK * chosen as f32 { need / share } else { 0.0 };
-        let chosen = for_relays
-            .max(for_slow_link as Micros)
-            .clamp(chosen, chosen.saturating_mul(MAX_STRETCH));
-        settings.round_ms.map_or(chosen, |ms| Micros::from(ms) * MS).clamp(MS, MAX_PERIOD)
     }
 }
 

@@ -46,8 +46,9 @@ pub struct Row {
     pub drained: bool,
     /// Its step time, commit latency, norm and loss.
     pub sample: Sample,
-    /// How long its pings to its parent spend in queues, in microseconds.
-    pub queueing: u32,
+    /// The shortest round that its link and its processor could keep up with, in microseconds. The
+    /// leader has no such figure, and gives zero.
+    pub need: u32,
 }
 
 impl Row {
@@ -57,7 +58,7 @@ impl Row {
         follower: &Follower,
         origin: &Origin,
         consensus: &Consensus,
-        queueing: Micros,
+        need: Micros,
     ) -> Row {
         let chain = follower.chain();
         Row {
@@ -71,7 +72,7 @@ impl Row {
             promised: consensus.promised(follower),
             drained: chain.is_over(cx.settings()) && origin.is_drained(),
             sample: Sample { commit_latency_s: origin.commit_latency_s(), ..origin.sample() },
-            queueing: queueing.clamp(0, SECOND) as u32,
+            need: u32::try_from(need).unwrap_or(u32::MAX),
         }
     }
 
@@ -90,8 +91,8 @@ pub(crate) struct Summary {
     pub reach: u32,
     /// Their samples.
     pub survey: Survey,
-    /// The mean of [`Row::queueing`] over the trusted ones.
-    pub queueing: Micros,
+    /// The [`Row::need`] of each trusted one.
+    pub needs: Vec<Micros>,
 }
 
 /// The rows of this station and of those that are, or have been, in its branch.
@@ -171,11 +172,11 @@ impl Table {
     /// Sums up the stations that are present. If no trusted one trains, the others' samples are taken
     /// at face value, but only by a leader that `has_waited` for a trusted one.
     pub fn summary(&self, now: Micros, roster: &Roster, has_waited: bool) -> Summary {
-        let (mut trusted, mut others, mut queueing) = (Vec::new(), Vec::new(), 0);
+        let (mut trusted, mut others, mut needs) = (Vec::new(), Vec::new(), Vec::new());
         for row in self.present(now).filter(|row| roster.get(row.station).is_some()) {
             if roster.is_trusted(row.station) {
                 trusted.push(row.sample);
-                queueing += Micros::from(row.queueing);
+                needs.extend((row.need > 0).then_some(Micros::from(row.need)));
             } else {
                 others.push(row.sample);
             }
@@ -184,11 +185,7 @@ impl Table {
             true => Survey::from_iter(others.iter().copied()),
             false => Survey::new(&trusted, &others),
         };
-        Summary {
-            reach: (trusted.len() + others.len()) as u32,
-            survey,
-            queueing: queueing / trusted.len().max(1) as Micros,
-        }
+        Summary { reach: (trusted.len() + others.len()) as u32, survey, needs }
     }
 
     /// The stations that are not known to have drained.

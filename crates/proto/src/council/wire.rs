@@ -173,11 +173,10 @@ impl CouncilMessage {
         matches!(message.kind(), Some(Kind::Append | Kind::Heartbeat | Kind::PreVote | Kind::Vote))
     }
 
-    /// If it carries one seal: when it was sent, and its size in bytes.
-    pub(crate) fn load(&self) -> Option<(Micros, usize)> {
+    /// When it was sent, if it carries one seal.
+    pub(crate) fn sent_at(&self) -> Option<Micros> {
         let Body::Raft(message) = &self.0 else { return None };
-        let bytes = message.entries.iter().map(|entry| entry.data.len()).sum();
-        Some((message.sent_at?, bytes))
+        message.sent_at
     }
 
     /// Appends stay in order with each other, whether or not they carry entries.

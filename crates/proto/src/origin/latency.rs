@@ -50,6 +50,11 @@ impl Latency {
         self.logging_times.allowance().unwrap_or(10 * MS).min(10 * SECOND) + self.margin
     }
 
+    pub fn logging_time(&self, now: Micros) -> Micros {
+        let so_far = self.logging.map_or(0, |(_, due_at)| now - due_at);
+        so_far.max(self.logging_times.lately().unwrap_or(0))
+    }
+
     /// From a round's close to its seal's arrival.
     pub fn wait(&self) -> Micros {
         self.latency_gauge.get().unwrap_or(0)

@@ -111,6 +111,11 @@ impl Origin {
         self.latency.lead()
     }
 
+    /// How long an update takes to reach the disk, or the one that is on its way has taken so far.
+    pub fn logging_time(&self, now: Micros) -> Micros {
+        self.latency.logging_time(now)
+    }
+
     /// From a flush to its seal's arrival, or zero if that is not known yet.
     pub fn commit_latency_s(&self) -> f32 {
         self.latency.commit_latency_s()
@@ -147,9 +152,12 @@ impl Origin {
         id: FragmentId,
     ) -> Option<View> {
         let chain = follower.chain();
-        let fragment = follower.fragment(id).filter(|_| self.fence.has_caught_up(chain))?;
         let (layout, stations) = (chain.layout(), chain.roster().size());
-        let next = layout.next_round(id, chain.round());
+        // Once training has begun, a fragment that trails the seals is still newer than what the trainer has.
+        let trailing = follower.trailing(id).filter(|_| self.could_train_at.is_some());
+        let fragment =
+            follower.fragment(id).or(trailing).filter(|_| self.fence.has_caught_up(chain))?;
+        let next = layout.next_round(id, trailing.map_or(chain.round(), |fragment| fragment.round));
         let ours = sums.iter().filter(|(round, _)| layout.fragment_of(*round) == id);
         let heard = ours.filter_map(|(round, open)| {
             let unit = chain.round_params(round)?.scale.quant_step / stations as f32;
@@ -161,7 +169,7 @@ impl Origin {
         let reachable = reachable.min(chain.horizon()).max(next);
         let landing = layout.next_round(id, Round(reachable.0 - 1));
         Some(View {
-            base: chain.round(),
+            base: chain.round().min(Round(next.0 - 1)),
             params: fragment.params.clone(),
             heard: heard.collect(),
             lead_sweeps: (layout.age(next, landing) + 1) as f32,

@@ -9,7 +9,7 @@ use crate::{Round, Vector};
 /// One fragment as a station knows it at some moment: its sealed state, and the sums heard since.
 #[derive(Clone, Debug)]
 pub struct View {
-    /// The newest sealed round.
+    /// The newest sealed round that the fragment is as of.
     pub base: Round,
     pub(crate) params: Arc<Params>,
     /// For each open round: its sum so far, and what a step of that is worth.

@@ -69,7 +69,9 @@ impl Policy for Timed {
             self.close.rang_at = cx.now - schedule.shortest() / 2;
         } else if let Some((round, _)) = self.close.ring(cx, schedule, 0) {
             self.closed_at = cx.now;
-            due.push(Due::Offer(round));
+            // An offer that queued would miss its round. The updates wait, and then share one vector.
+            let queued = place.parent().map_or(0, |parent| cx.effects.backlog(Link::Out(parent)));
+            due.extend((queued < 2 || !relay.is_childless()).then_some(Due::Offer(round)));
         } else if cx.settings().relaying == Relaying::Prompt {
             due.push(Due::Offer(schedule.first_open(cx.now)));
         }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use crate::config::{MAX_BACKLOG, NOMINAL_BITS};
+use crate::config::{MAX_BACKLOG, NOMINAL_BITS, SWEEPS_BETWEEN_SNAPSHOTS};
 use crate::io::effects::Effects;
 use crate::relay::sums::Open;
 use crate::state::replica::{Replica, Sealed};
@@ -52,6 +52,13 @@ pub(crate) struct Child {
     queued_at: Option<Micros>,
     /// Whether a seal has ever found it up to date. Until then, sums that wait are no sign of trouble.
     in_step: bool,
+    /// Whether its seals go without their sums, because its link cannot keep up. It then asks for the
+    /// sums, and gets them as its link has room.
+    is_spared: bool,
+    /// When the snapshot that is on its way was sent.
+    snapshot_at: Option<Micros>,
+    /// No snapshot goes before this.
+    rests_until: Micros,
 }
 
 pub(crate) struct Children {
@@ -115,6 +122,9 @@ impl Child {
             by_raft: false,
             queued_at: None,
             in_step: false,
+            is_spared: false,
+            snapshot_at: None,
+            rests_until: Micros::MIN,
         }
     }
 
@@ -153,9 +163,19 @@ impl Child {
         if !idle || self.next != chain.round() + 1 {
             return None;
         }
+        // Seals wait behind a snapshot. With one after another, a slow station would hear no verdicts.
+        if let Some(sent_at) = self.snapshot_at.take().filter(|_| self.report.is_slow) {
+            let sweep = Micros::from(chain.head()?.period_us) * Micros::from(layout.fragments);
+            self.rests_until = now + (now - sent_at).min(SWEEPS_BETWEEN_SNAPSHOTS * sweep);
+        }
         let (fragment, have) = self.behind.pop_first()?;
         let next = have.map(|have| layout.next_round(fragment, have));
         let Some(sealed) = next.and_then(|round| replica.recall(round)) else {
+            if now < self.rests_until {
+                self.behind.insert(fragment, have);
+                return None;
+            }
+            self.snapshot_at = Some(now);
             let tensors = effects.require(replica.current(chain, fragment)?.tensors())?;
             return Some(Message::Snapshot { edge, fragment, tensors });
         };
@@ -175,7 +195,7 @@ impl Child {
     ) -> Message {
         let of_no_use = self.behind.contains_key(&chain.layout().fragment_of(self.next));
         self.next = self.next + 1;
-        let remainder = if of_no_use { Remainder::Withheld } else { remainder() };
+        let remainder = if of_no_use || self.is_spared { Remainder::Withheld } else { remainder() };
         Message::Sealed { edge: self.edge, sent_at: now, seal: sealed.seal.clone(), remainder }
     }
 }
@@ -211,14 +231,9 @@ impl Children {
         })
     }
 
-    /// Looks at the children's links. Returns how many have sums waiting, by our count or their own,
-    /// though the child is talking to us, and how many children there are.
-    pub fn note_backlogs(
-        &mut self,
-        now: Micros,
-        period: Micros,
-        effects: &Effects,
-    ) -> (usize, usize) {
+    /// Looks at the children's links. Gives how many children have caught up, and whether sums wait for
+    /// most of those at once. The slow link is then ours, and not theirs.
+    pub fn note_backlogs(&mut self, now: Micros, effects: &Effects) -> (usize, bool) {
         let (mut waiting, mut children) = (0, 0);
         for (id, guest) in &mut self.guests {
             let Some(child) = guest.child.as_mut().filter(|child| child.in_step) else { continue };
@@ -227,13 +242,16 @@ impl Children {
             let queued = effects.backlog(Link::In(*id)).saturating_add(by_raft) >= 3;
             child.queued_at =
                 queued.then_some(now).or(child.queued_at.filter(|at| now - at < SEALS_ONLY_FOR));
-            waiting += usize::from(
-                (queued || child.report.link_need > period)
-                    && now - guest.heard_at < 3 * PING_INTERVAL,
-            );
+            let is_talking = now - guest.heard_at < 3 * PING_INTERVAL;
+            waiting += usize::from((queued || child.report.is_slow) && is_talking);
             children += 1;
         }
-        (waiting, children)
+        let is_choked = waiting >= 2 && 2 * waiting > children;
+        for (id, child) in self.iter_mut() {
+            let is_busy = effects.backlog(Link::In(id)) > 0 || child.queued_at.is_some();
+            child.is_spared = child.report.is_slow && is_busy && !is_choked;
+        }
+        (children, is_choked)
     }
 
     /// Ends an edge. If sums still wait for it, they would only clog our link, so the connection goes.

@@ -365,11 +365,11 @@ impl Relay {
 
     /// Looks at what waits for each link.
     pub fn review_load(&mut self, cx: &Context, place: Place) -> Load {
-        let (waiting, children) = self.children.note_backlogs(cx.now, place.period(), &cx.effects);
+        let (children, is_choked) = self.children.note_backlogs(cx.now, &cx.effects);
         let waits = |link| (2..u32::MAX).contains(&cx.effects.backlog(link));
         let both_ways = place.parent().is_some_and(|parent| waits(Link::Out(parent)))
             && self.children().any(|child| waits(Link::In(child)));
-        Load { children, is_choked: both_ways || waiting >= 2 && 2 * waiting > children }
+        Load { children, is_choked: is_choked || both_ways }
     }
 
     pub fn release_children(&mut self, cx: &mut Context) {

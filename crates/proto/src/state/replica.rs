@@ -260,11 +260,18 @@ impl Replica {
             self.recent.clear();
             self.recent_bytes = 0;
         }
+        let state = self.get(self.layout.fragment_of(sealed.seal.round));
+        let tensors = state.map(|state| state.params.tensors()).unwrap_or_default();
+        let snapshot_bytes: usize = tensors.into_iter().map(size_of_val).sum();
         self.recent_bytes += sealed.bytes;
         self.recent.push_back(sealed);
         let most = RECENT_SWEEPS * self.layout.fragments as usize;
-        while self.recent.len() > most
-            || self.recent.len() > 1 && self.recent_bytes > RECENT_BYTES.max(self.layout.parameters)
+        // A child that is sent a snapshot must then find the seals that came while it crossed the link.
+        let least_bytes = 2 * snapshot_bytes;
+        while self.recent.len() > 1
+            && self.recent_bytes > least_bytes
+            && (self.recent.len() > most
+                || self.recent_bytes > RECENT_BYTES.max(self.layout.parameters))
         {
             self.recent_bytes -= self.recent.pop_front().map_or(0, |oldest| oldest.bytes);
         }

@@ -22,17 +22,20 @@ pub(crate) use self::note_store::Source;
 use self::note_store::{Cursor, Kind, NoteStore};
 pub(crate) use self::notes::{AgedNote, Note};
 pub use self::notes::{
-    Condition, Percentiles, Repair, RunSummary, StationMetrics, TelemetryMessage,
+    Bottleneck, Condition, Percentiles, Repair, RunSummary, StationMetrics, TelemetryMessage,
 };
 pub use self::status::Status;
 use crate::config::{
-    MAX_SUMMARIES, SCARCE_MBIT, TELEMETRY_BURST_SHARE, TELEMETRY_SHARE, TELEMETRY_TRICKLE_SHARE,
+    FULL_PROCESSOR, MAX_SUMMARIES, SCARCE_MBIT, TELEMETRY_BURST_SHARE, TELEMETRY_SHARE,
+    TELEMETRY_TRICKLE_SHARE,
 };
 use crate::io::context::{Context, Place};
 use crate::origin::Origin;
 use crate::relay::Relay;
 use crate::state::follower::Follower;
-use crate::timers::{MIN_TELEMETRY_PERIOD, PING_INTERVAL, SLOW_PING_INTERVAL, WATCH_FOR};
+use crate::timers::{
+    MIN_TELEMETRY_PERIOD, PING_INTERVAL, SLOW_DISK, SLOW_PING_INTERVAL, WATCH_FOR,
+};
 use crate::tree::Tree;
 use crate::wire::ids::{micros, seconds};
 use crate::{Chain, Event, Link, MS, Message, Metadata, Micros, Rejection, StationId};
@@ -116,6 +119,8 @@ pub(crate) struct Telemetry {
     curve: Curve,
     /// Whether the curve reaches back before this station's start, as far as anyone's does.
     has_earlier_curve: bool,
+    /// The share of the time for which the node has lately been at work.
+    pub busy_share: f32,
 }
 
 fn link_mbit_to(cx: &Context, chain: &Chain, peer: StationId) -> f32 {
@@ -156,6 +161,7 @@ impl Telemetry {
         let period = period(chain.metadata());
         (self.period, self.next_note_at) = (period, cx.now + period);
         let mut metrics = self.measure(cx, chain, origin, place);
+        metrics.bottleneck = self.bottleneck(cx, origin, tree, place);
         metrics.condition =
             self.monitor(cx, follower, tree).own_condition(&metrics, origin.pace(cx, place));
         self.keep_own(cx.now, cx.me, Note::StationMetrics(metrics));
@@ -167,6 +173,23 @@ impl Telemetry {
                 (monitor.condition_of(id), self.metrics(id).map(|(_, metrics)| metrics))
             });
             self.add_run_summary(cx.now, RunSummary::of(chain.elapsed_ms(), stations));
+        }
+    }
+
+    /// What part of this station cannot keep up. A busy processor makes the other two seem slow as well.
+    pub fn bottleneck(
+        &self,
+        cx: &Context,
+        origin: &Origin,
+        tree: &Tree,
+        place: Place,
+    ) -> Option<Bottleneck> {
+        if self.busy_share > FULL_PROCESSOR {
+            Some(Bottleneck::Processor)
+        } else if origin.logging_time(cx.now) > SLOW_DISK + origin.pace(cx, place).sweep {
+            Some(Bottleneck::Disk)
+        } else {
+            tree.has_slow_link(cx, place).then_some(Bottleneck::Link)
         }
     }
 
@@ -182,6 +205,7 @@ impl Telemetry {
         let narrow = |count: u64| u32::try_from(count).unwrap_or(u32::MAX);
         StationMetrics {
             condition: Condition::Well,
+            bottleneck: None,
             parent: place.parent(),
             lag_rounds: narrow(open.map_or(0, |open| open.since(chain.round() + 1))),
             waiting: origin.waiting() as u32,

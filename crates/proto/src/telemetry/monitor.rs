@@ -91,6 +91,8 @@ impl<'a> Monitor<'a> {
         let patience = 3 * (step + sweep) + 2 * SECOND;
         if !self.tree.path(self.cx).1 {
             Condition::CutOff
+        } else if metrics.bottleneck.is_some() {
+            Condition::Slow
         } else if !self.follower.is_whole() {
             Condition::CatchingUp
         } else if metrics.lag_rounds / chain.layout().fragments > bound {

@@ -1,5 +1,7 @@
 //! What telemetry says: of one station, and of them all.
 
+use std::fmt;
+
 use serde::{Deserialize, Serialize};
 
 use super::curve::Curve;
@@ -13,7 +15,8 @@ pub enum Condition {
     Well,
     /// It follows the run, but has accepted no update lately.
     Idle,
-    /// Its updates are past the staleness bound, or take several times as long as the others'.
+    /// Its updates are past the staleness bound, or take several times as long as the others', or it
+    /// has a [`Bottleneck`].
     Slow,
     /// It lacks part of the model.
     CatchingUp,
@@ -51,11 +54,42 @@ impl Condition {
     }
 }
 
+/// The part of a station that cannot keep up with the run. It slows that station alone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Bottleneck {
+    /// The link takes longer than a round to bring a round's sum, or to take it to the children.
+    Link,
+    /// The protocol's thread is hardly ever idle.
+    Processor,
+    /// An update takes over a sweep to reach the disk.
+    Disk,
+}
+
+impl Bottleneck {
+    /// Its name in JSON and in messages.
+    pub fn name(self) -> &'static str {
+        match self {
+            Bottleneck::Link => "link",
+            Bottleneck::Processor => "processor",
+            Bottleneck::Disk => "disk",
+        }
+    }
+}
+
+impl fmt::Display for Bottleneck {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "the {} cannot keep up with the run", self.name())
+    }
+}
+
 /// A station's own account of how it is doing. Zero means not known yet.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct StationMetrics {
     /// Its own view of its condition.
     pub condition: Condition,
+    /// What part of it cannot keep up, if any.
+    pub bottleneck: Option<Bottleneck>,
     /// Its parent.
     pub parent: Option<StationId>,
     /// The rounds that have closed there, and whose seals it has yet to apply.
@@ -214,6 +248,7 @@ mod tests {
     fn one_liar_in_ten_does_not_move_the_loss_and_the_silent_do_not_count() {
         let metrics = |loss| StationMetrics {
             condition: Condition::Well,
+            bottleneck: None,
             parent: None,
             lag_rounds: 0,
             waiting: 0,

@@ -9,7 +9,7 @@ use crate::origin::Origin;
 use crate::relay::Relay;
 use crate::state::follower::Follower;
 use crate::tree::Tree;
-use crate::{Halt, Micros, Round, StationId};
+use crate::{Bottleneck, Halt, Micros, Round, StationId};
 
 /// A summary of a node's state.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -57,6 +57,9 @@ pub struct Status {
     pub closed: bool,
     /// Why the station has halted, if it has.
     pub halted: Option<Halt>,
+    /// What part of this station cannot keep up with the run, if any.
+    #[serde(default)]
+    pub bottleneck: Option<Bottleneck>,
     /// The length of a round.
     pub period: Micros,
     /// How many stations of its branch it has heard from lately. The leader's is the whole cluster.
@@ -67,7 +70,7 @@ pub struct Status {
 }
 
 impl Status {
-    /// All but `reach`.
+    /// All but `reach` and `bottleneck`.
     pub(crate) fn new(
         cx: &Context,
         follower: &Follower,
@@ -102,6 +105,7 @@ impl Status {
             period: place.period(),
             undrained: chain.metadata().admin.undrained.clone(),
             reach: 0,
+            bottleneck: None,
         }
     }
 }

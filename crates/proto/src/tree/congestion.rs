@@ -1,25 +1,31 @@
-//! What a station does when its own link turns out slower than the roster says.
+//! Whether a station's own link is fit for relaying and leading.
 //!
-//! If the link cannot bring one sum a round, the station would fall behind for ever, so it asks the
-//! leader for longer rounds. If it cannot take the sums to the children, the station lets them go.
+//! A station whose link cannot bring one sum a round, or take the sums to its children, lets the children
+//! go and does not stand for the lead. If it is still too slow as a leaf, its parent [spares it the
+//! sums](crate::relay::children). Nobody's rounds grow longer for it.
 
+use crate::config::FULL_LINK;
 use crate::state::replay::Route;
 use crate::timers::backoff::Backoff;
-use crate::timers::{AFTER_CONGESTION, CARRY_ON, SEAL_JITTER};
+use crate::timers::{AFTER_CONGESTION, CARRY_ON, STRAIN_PATIENCE, STRAIN_PATIENCE_ON_FULL_LINKS};
 use crate::tree::link_gauge::LinkGauge;
-use crate::{Layout, MS, Micros};
+use crate::{Layout, Micros};
+
+/// A link that is busy for fewer rounds than this may only have met a burst.
+const PATIENT_ROUNDS: Micros = 8;
 
 pub(crate) struct Congestion {
-    /// Where the links set the pace, queues are usual and fast links are few. A relay that backed off would
-    /// pass its children to a slower one, which would back off in turn, and the tree would fall apart.
-    never_backs_off: bool,
+    /// Whether the links set the pace. Queues are then usual, and fast links few.
+    has_full_links: bool,
     pub gauge: LinkGauge,
-    /// How often the station has had to jump to newer metadata since it was last in step, and the length of
-    /// a round at the last jump.
-    jumps: (u32, Micros),
-    /// Whether the last seal showed a link too slow for relaying, be it ours or the parent's.
-    seems_slow: bool,
-    choked_since: Option<Micros>,
+    /// How the last timed seal came.
+    route: Route,
+    /// Whether the link from the parent takes about a round to bring a sum, or longer.
+    is_slow: bool,
+    /// Since when that has been so, or sums have waited for our own link.
+    strained_since: Option<Micros>,
+    /// Since when there has always been a parcel on its way to the parent.
+    sending_since: Option<Micros>,
     backing_off: Backoff,
     carrying_on: Backoff,
 }
@@ -27,56 +33,48 @@ pub(crate) struct Congestion {
 impl Congestion {
     pub fn new(layout: &Layout) -> Congestion {
         Congestion {
-            never_backs_off: layout.fragments > 1,
+            has_full_links: layout.fragments > 1,
             gauge: LinkGauge::default(),
-            jumps: (0, 0),
-            seems_slow: false,
-            choked_since: None,
+            route: Route::Tree,
+            is_slow: false,
+            strained_since: None,
+            sending_since: None,
             backing_off: AFTER_CONGESTION,
             carrying_on: CARRY_ON,
         }
     }
 
-    /// Decides whether to rest, after a seal that the plan's slowest link would have brought in `planned`.
-    pub fn review(
-        &mut self,
-        now: Micros,
-        route: Route,
-        (planned, period): (Micros, Micros),
-        childless: bool,
-    ) {
-        let time = self.gauge.seal_time();
-        let falls_behind = self.gauge.is_queueing() && time > period;
-        // Longer rounds hide the trouble, but a station with such a link should take on no children.
-        let is_slow = childless && time > (2 * planned).max(period / 4).max(SEAL_JITTER);
-        self.seems_slow = falls_behind || is_slow;
+    /// A seal has come from the parent, with its sum.
+    pub fn note_seal(&mut self, now: Micros, sent_at: Micros, route: Route) {
+        self.gauge.note_seal(now, sent_at);
+        self.route = route;
+    }
+
+    pub fn note_sending(&mut self, now: Micros, is_sending: bool) {
+        self.sending_since = is_sending.then(|| self.sending_since.unwrap_or(now));
+    }
+
+    /// The last parent may have been the cause of any strain.
+    pub fn on_new_parent(&mut self) {
+        self.gauge.forget_clock();
+        (self.strained_since, self.sending_since) = (None, None);
+    }
+
+    /// Backs off if the link has been strained for long enough.
+    ///
+    /// Where all links are full, a relay that backed off at once would pass its children to a slower one,
+    /// which would back off in turn. So it waits until rounds would have lengthened, were the trouble everyone's.
+    pub fn review(&mut self, now: Micros, period: Micros, leads: bool, is_choked: bool) {
+        self.is_slow = !leads && self.gauge.seal_time() as f32 > FULL_LINK * period as f32;
         // Entries may be slow because the leader's link is, and then the members must stay fit to lead.
-        if self.seems_slow && (route == Route::Tree || self.is_backing_off(now)) {
-            self.back_off(now);
-        }
-    }
-
-    /// How much of each round the link needs. It needs more while it has a queue to clear.
-    pub fn need(&self) -> Micros {
-        let time = self.gauge.seal_time();
-        let measured = if self.gauge.is_queueing() { time * 3 / 2 } else { time };
-        // A second jump means that the parent forgot the seals that followed the model, before the model
-        // had arrived. That would go on for ever.
-        measured.max(if self.jumps.0 > 1 { 3 * self.jumps.1 } else { 0 })
-    }
-
-    pub fn note_jump(&mut self, period: Micros) {
-        self.jumps = (self.jumps.0.saturating_add(1), period);
-    }
-
-    pub fn note_in_step(&mut self) {
-        self.jumps.0 = 0;
-    }
-
-    /// Notes whether sums are waiting for our own link. If they keep waiting, the station backs off.
-    pub fn note_choking(&mut self, now: Micros, choked: bool) {
-        self.choked_since = choked.then(|| self.choked_since.unwrap_or(now));
-        if self.choked_since.take_if(|since| now - *since > 200 * MS).is_some() {
+        let is_ours = self.route == Route::Tree || self.is_backing_off(now);
+        let is_strained = is_choked || self.is_slow && is_ours;
+        self.strained_since = is_strained.then(|| self.strained_since.unwrap_or(now));
+        let patience = match self.has_full_links {
+            true => STRAIN_PATIENCE_ON_FULL_LINKS + PATIENT_ROUNDS * period,
+            false => STRAIN_PATIENCE,
+        };
+        if self.strained_since.is_some_and(|since| now - since > patience) {
             self.back_off(now);
         }
     }
@@ -91,21 +89,31 @@ impl Congestion {
         self.carrying_on.start(now);
     }
 
-    fn may_back_off(&self, now: Micros) -> bool {
-        !self.never_backs_off && !self.carrying_on.is_waiting(now)
+    pub fn is_strained(&self) -> bool {
+        self.strained_since.is_some()
     }
 
-    pub fn is_choked(&self, now: Micros) -> bool {
-        self.may_back_off(now) && self.choked_since.is_some()
+    pub fn is_carrying_on(&self, now: Micros) -> bool {
+        self.carrying_on.is_waiting(now)
+    }
+
+    /// Whether the link cannot bring a round's sum within the round.
+    pub fn is_slow(&self) -> bool {
+        self.is_slow
+    }
+
+    /// Whether the link to the parent has had no rest for many rounds.
+    pub fn is_slow_inward(&self, now: Micros, period: Micros) -> bool {
+        self.sending_since.is_some_and(|since| now - since > PATIENT_ROUNDS * period)
     }
 
     /// Whether the station is backing off, or may have to.
     pub fn is_congested(&self, now: Micros) -> bool {
-        self.is_backing_off(now) || self.seems_slow && self.may_back_off(now)
+        self.is_backing_off(now) || self.is_slow && !self.is_carrying_on(now)
     }
 
     /// Whether this station should neither relay nor lead for now.
     pub fn is_backing_off(&self, now: Micros) -> bool {
-        self.may_back_off(now) && self.backing_off.is_waiting(now)
+        self.backing_off.is_waiting(now) && !self.is_carrying_on(now)
     }
 }

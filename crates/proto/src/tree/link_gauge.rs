@@ -2,7 +2,7 @@
 //!
 //! Seals and heartbeats both carry the parent's clock. A heartbeat is tiny, so its delay is the path's and the
 //! clocks' offset. Whatever a seal takes beyond that, once the seal before it is through, it spent on the
-//! link. This needs no queue to have formed, so the figure stays true while longer rounds keep one away.
+//! link. This needs no queue to have formed, so the figure stays true while the parent keeps one away.
 
 use std::collections::VecDeque;
 
@@ -40,6 +40,11 @@ impl LinkGauge {
         self.times.push_back((now - began).max(0));
     }
 
+    /// Something else has had the link until now: a snapshot, or a seal without its sum.
+    pub fn note_other(&mut self, now: Micros) {
+        self.arrived_at = Some(now);
+    }
+
     /// The time that a seal takes, or zero if that is not known. One stall does not move it.
     pub fn seal_time(&self) -> Micros {
         let mut times = Vec::from(self.times.clone());
@@ -52,9 +57,9 @@ impl LinkGauge {
         }
     }
 
-    /// Whether the last seal had to wait for the one before.
-    pub fn is_queueing(&self) -> bool {
-        self.queueing
+    /// How much of each round the link needs. It needs more while it has a queue to clear.
+    pub fn need(&self) -> Micros {
+        if self.queueing { self.seal_time() * 3 / 2 } else { self.seal_time() }
     }
 }
 
@@ -71,7 +76,7 @@ mod tests {
             free = free.max(sent_at + offset) + time * MS;
             gauge.note_seal(free, sent_at);
         }
-        (gauge.seal_time() / MS, gauge.is_queueing())
+        (gauge.seal_time() / MS, gauge.queueing)
     }
 
     #[test]

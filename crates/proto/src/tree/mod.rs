@@ -16,8 +16,8 @@ use self::links::Links;
 use self::misses::Misses;
 use self::rebalancer::Rebalancer;
 use self::uplink::{Move, Situation, Uplink};
-use crate::config::MAX_DEPTH;
-use crate::council::{Council, Members, TreePolicy};
+use crate::config::{MAX_DEPTH, QUEUEING_SHARE};
+use crate::council::{Council, Members, TreePolicy, period};
 use crate::guard::Guard;
 use crate::io::context::{Context, Place};
 use crate::origin::Origin;
@@ -58,6 +58,16 @@ fn plan(cx: &Context, chain: &Chain) -> Plan {
 impl TreePolicy for Tree {
     fn bottleneck_mbit(&self) -> f32 {
         self.plan.bottleneck_mbit()
+    }
+
+    /// If most of the council have found their links too slow, no other leader would do better. Few stations
+    /// can then tell how bad it is, so the worst counts, and rounds grow while sums queue for our own link.
+    fn measured_need(&self, now: Micros, needs: &[Micros], period: Micros) -> Micros {
+        if !self.congestion.is_carrying_on(now) {
+            return period::shared_need(needs.to_vec());
+        }
+        let ours = if self.congestion.is_strained() { period } else { 0 };
+        needs.iter().copied().fold(ours, Micros::max)
     }
 
     fn amendments(
@@ -152,7 +162,7 @@ impl Tree {
             cx.effects.send(Link::Out(parent.station), attach);
             self.links.ping_soon(parent.station);
         }
-        self.congestion.gauge.forget_clock();
+        self.congestion.on_new_parent();
         self.misses.forget();
 
         let heartbeat =
@@ -189,8 +199,8 @@ impl Tree {
         {
             self.uplink.backoffs.prolong(cx.now, culprit);
         }
-        // In quarantine, no other parent would do better.
-        if outcome.sealed || chain.is_quarantined(cx.me) {
+        // In quarantine or behind a slow link, no other parent would do better.
+        if outcome.sealed || chain.is_quarantined(cx.me) || self.congestion.is_slow() {
             self.misses.forget();
         } else if outcome.missed {
             let hops = self.path(cx).0.len();
@@ -237,26 +247,15 @@ impl Tree {
     }
 
     /// What this branch tells the leader, apart from its rows.
-    pub fn report(
-        &self,
-        cx: &Context,
-        follower: &Follower,
-        origin: &Origin,
-        relay: &Relay,
-        guard: &Guard,
-    ) -> Report {
-        let link_need = self.link_need(follower);
+    pub fn report(&self, cx: &Context, origin: &Origin, relay: &Relay, guard: &Guard) -> Report {
         let mut report = Report {
             deserted: self.uplink.deserted().map(|relay| (relay, cx.me)).into_iter().collect(),
             longest_wait: origin.wait(),
-            link_need,
+            // A relay needs its sums until it has let its children go.
+            is_slow: self.congestion.is_slow() && relay.is_childless(),
             ..guard.report(cx)
         };
         relay.present_children(cx).for_each(|child| report.merge(&child.report));
-        if self.congestion.is_choked(cx.now) {
-            // The children's needs are our doing, and will pass when they leave.
-            report.link_need = link_need;
-        }
         report
     }
 
@@ -303,16 +302,8 @@ impl Tree {
         let round = follower.chain().round();
         if self.is_below(peer) {
             self.congestion.gauge.note_heartbeat(cx.now, heartbeat.sent_at);
-            if heartbeat.rooted && heartbeat.round <= round + 1 && follower.is_whole() {
-                self.congestion.note_in_step();
-            }
         }
         self.links.handle_heartbeat(cx.now, peer, heartbeat, round);
-    }
-
-    /// How long pings to the parent have lately spent in queues.
-    pub fn queueing(&self) -> Micros {
-        self.parent().map_or(0, |(parent, _)| self.links.queueing(parent))
     }
 
     /// Keeps in touch with the council, if this station has a `seat` on it, and says how its links are.
@@ -371,40 +362,41 @@ impl Tree {
             && (self.is_root || !self.congestion.is_backing_off(cx.now))
     }
 
-    /// A seal has come from the parent. Its `load` is when it was sent and the bytes of its sum, if any.
-    pub fn time_seal(
+    /// Something has come from the parent on the bulk lane. If it is a seal with its sum, it was `sent_at`.
+    pub fn time_arrival(
         &mut self,
         cx: &Context,
-        relay: &Relay,
         place: Place,
         route: Route,
-        load: Option<(Micros, usize)>,
+        sent_at: Option<Micros>,
     ) {
-        let Some((sent_at, bytes)) = load.filter(|_| place.is_timed) else { return };
-        self.congestion.gauge.note_seal(cx.now, sent_at);
-        let planned = (8.0 * bytes as f32 / self.plan.bottleneck_mbit()) as Micros;
-        self.congestion.review(cx.now, route, (planned, place.period()), relay.is_childless());
-    }
-
-    pub fn note_load(&mut self, cx: &Context, place: Place, load: Load) {
-        if place.is_timed {
-            self.congestion.note_choking(cx.now, load.is_choked);
+        match sent_at.filter(|_| place.is_timed) {
+            Some(sent_at) => self.congestion.note_seal(cx.now, sent_at, route),
+            None => self.congestion.gauge.note_other(cx.now),
         }
     }
 
-    pub fn on_jump(&mut self, place: Place) {
-        self.congestion.note_jump(place.period());
+    pub fn review_link(&mut self, cx: &Context, place: Place, load: Load) {
+        if place.is_timed {
+            let is_sending = place.parent().is_some_and(|id| cx.effects.backlog(Link::Out(id)) > 0);
+            self.congestion.note_sending(cx.now, is_sending);
+            self.congestion.review(cx.now, place.period(), place.leads, load.is_choked);
+        }
     }
 
-    /// The length of round that this station's link needs, or zero if it asks for nothing.
-    ///
-    /// With a large model, parents keep over a sweep of seals. So a station that is under half a sweep
-    /// behind, or is fetching fragments, can catch up in its link's spare time without slowing everyone.
-    fn link_need(&self, follower: &Follower) -> Micros {
-        let layout = follower.chain().layout();
-        let heartbeat = self.parent().and_then(|(parent, _)| self.links.answer(parent));
-        let is_losing_ground = follower.is_whole()
-            && heartbeat.is_some_and(|answer| answer.lead > i64::from(layout.fragments / 2 + 1));
-        if layout.is_large() && !is_losing_ground { 0 } else { self.congestion.need() }
+    /// Whether this station's link is too slow in either direction, or has lately been too slow to relay.
+    pub fn has_slow_link(&self, cx: &Context, place: Place) -> bool {
+        self.congestion.is_slow()
+            || self.congestion.is_slow_inward(cx.now, place.period())
+            || self.congestion.is_backing_off(cx.now)
+    }
+
+    /// The shortest round that this station could keep up with, or zero if it has no parent. Pings that
+    /// queue show that it, or its parent, is short of time.
+    pub fn need(&self) -> Micros {
+        self.parent().map_or(0, |(parent, _)| {
+            let for_pings = self.links.queueing(parent).min(SECOND) as f32 / QUEUEING_SHARE;
+            self.congestion.gauge.need().max(for_pings as Micros).max(1)
+        })
     }
 }

@@ -138,7 +138,8 @@ pub enum Remainder {
         /// The difference.
         rest: Packed,
     },
-    /// Nothing, because the child has said that its copy of this fragment is behind.
+    /// Nothing, because the child has said that its copy of this fragment is behind, or that its link
+    /// cannot keep up.
     Withheld,
 }
 
@@ -166,8 +167,8 @@ pub struct Report {
     pub accused: Vec<StationId>,
     /// The longest that any station waits between a round's close and its seal.
     pub longest_wait: Micros,
-    /// How much of each round the slowest trusted station's link has been measured to need.
-    pub link_need: Micros,
+    /// Whether the sender's own link cannot bring a round's sum within the round. It goes no further.
+    pub is_slow: bool,
 }
 
 /// A station's account of itself, for a station that is or might become its child.
@@ -195,20 +196,8 @@ pub struct Heartbeat {
     pub horizon: Option<(Round, Micros)>,
 }
 
-impl Remainder {
-    /// When it was sent and the bytes of its vector, if it has one.
-    pub(crate) fn load(&self, sent_at: Micros) -> Option<(Micros, usize)> {
-        match self {
-            Remainder::Whole(sum) | Remainder::Beyond { rest: sum, .. } => {
-                Some((sent_at, sum.0.len()))
-            }
-            Remainder::Withheld => None,
-        }
-    }
-}
-
 impl Report {
-    /// Takes in another branch's report, apart from its rows.
+    /// Takes in another branch's report, apart from its rows and what is only for its parent.
     pub fn merge(&mut self, other: &Report) {
         fn unite<T: Ord + Copy, K: Eq>(ours: &mut Vec<T>, theirs: &[T], key: fn(&mut T) -> K) {
             ours.extend(theirs);
@@ -218,7 +207,6 @@ impl Report {
         }
         self.spoiled |= other.spoiled;
         self.longest_wait = self.longest_wait.max(other.longest_wait);
-        self.link_need = self.link_need.max(other.link_need);
         unite(&mut self.deserted, &other.deserted, |pair| *pair);
         // One place for each leaf, or one with many parents would crowd out the rest.
         unite(&mut self.adopted, &other.adopted, |(leaf, _)| *leaf);
@@ -287,7 +275,7 @@ impl Message {
                     && heartbeat.schedule.is_none_or(|s| time(s.at) && s.is_sane())
             }
             Message::Telemetry(telemetry) => telemetry.is_sane(),
-            Message::Council(message) => message.load().is_none_or(|(sent_at, _)| time(sent_at)),
+            Message::Council(message) => message.sent_at().is_none_or(time),
             Message::Parcel(Parcel { sent_at, .. }) | Message::Sealed { sent_at, .. } => {
                 time(*sent_at)
             }

@@ -25,6 +25,8 @@ impl Sources {
         } else if !node.rooted {
             let detail = status.join_failure.map_or(String::new(), |why| format!(": {why}"));
             Some(format!("there is no path to a leader{detail}"))
+        } else if let Some(part) = node.bottleneck {
+            Some(part.to_string())
         } else if !node.whole {
             Some("the model is still being fetched".to_owned())
         } else if silence > LATE + LATE_ROUNDS * node.period {

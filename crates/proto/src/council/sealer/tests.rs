@@ -1,7 +1,7 @@
 use super::*;
+use crate::Ledger;
 use crate::relay::sums::{Source, Sums};
 use crate::state::fixtures::{PlainKeys, entry, genesis, open_chain};
-use crate::{Layout, Ledger};
 
 struct Leader {
     sealer: Sealer,
@@ -35,8 +35,9 @@ impl Leader {
             keys: &PlainKeys,
             replica: &self.replica,
             report: &Report::default(),
-            summary: &Summary { reach: 1, survey: Survey::default(), queueing: 0 },
+            summary: &Summary { reach: 1, survey: Survey::default(), needs: Vec::new() },
             bottleneck_mbit: 1.0,
+            measured_need: 0,
             term: 2,
             stable: self.stable,
         };
@@ -80,16 +81,6 @@ fn the_stable_round_and_the_horizon_never_go_back() {
     assert!(
         seals[0].horizon >= open_chain().horizon() && seals.is_sorted_by_key(|seal| seal.horizon)
     );
-}
-
-#[test]
-fn however_fast_the_links_a_round_leaves_time_for_its_arithmetic() {
-    let mut leader = Leader::new();
-    leader.seal(&[]);
-    assert_eq!(leader.sealer.target_period, MIN_PERIOD);
-    leader.settings.layout = Layout::choose(&[[2048, 2048]], 1e4);
-    leader.seal(&[]);
-    assert!(leader.sealer.target_period > 100 * MS);
 }
 
 #[test]

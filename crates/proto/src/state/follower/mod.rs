@@ -130,6 +130,12 @@ impl Follower {
         self.replica.current(&self.chain, id)
     }
 
+    /// A fragment that lacks some of the sealed steps.
+    pub fn trailing(&self, id: FragmentId) -> Option<&Fragment> {
+        let marked = self.chain.metadata().marks.get(id.index())?.round;
+        self.replica.get(id).filter(|fragment| fragment.round < marked)
+    }
+
     /// Every fragment's state, unless any is catching up or is corrupt.
     pub fn verified_params(&self) -> Option<Vec<Arc<Params>>> {
         let verified = |id| {
@@ -297,7 +303,7 @@ impl Follower {
             Arc::<[Entry]>::from(manifest)
         });
         if let Some((fragment, moved)) = fragment {
-            self.replica.set(&self.chain, id, fragment);
+            self.set_fragment(id, fragment);
             cx.effects.event(Event::Stepped { round: seal.round, moved });
         }
         let Some(manifest) = manifest else { return Ok(None) };
@@ -308,6 +314,14 @@ impl Follower {
             sum_bytes,
         });
         Ok(Some(Change::Applied(Applied { seal, manifest, sum })))
+    }
+
+    /// A fragment that is current has to be asked for afresh if the very next seal leaves it behind.
+    fn set_fragment(&mut self, id: FragmentId, fragment: Fragment) {
+        self.replica.set(&self.chain, id, fragment);
+        if self.fragment(id).is_some() {
+            self.asked.remove(&id);
+        }
     }
 
     /// A signed seal does not replay on a state that we have verified, so we keep that state. The first
@@ -343,7 +357,7 @@ impl Follower {
                 fragment.ok_or(Rejection::Mismatch("the metadata' digest of the state"))?;
             cx.effects.require(self.replica.replaced(id).map_or(Ok(()), Fragment::verify));
             self.replica.check_snapshot(id, &fragment, self.epoch())?;
-            self.replica.set(&self.chain, id, fragment);
+            self.set_fragment(id, fragment);
             self.progress_at = cx.now;
         }
         Ok(())

@@ -54,7 +54,9 @@ pub(crate) const BOUND_LEEWAY: f32 = 0.99;
 /// The spans that a partly trusted station's account in the ledger may have at first.
 pub(crate) const LEAF_SPANS: u64 = 256;
 /// It earns one more in this much training time.
-pub(crate) const MS_PER_LEAF_SPAN: u64 = 600_000;
+pub(crate) const MS_PER_LEAF_SPAN: u64 = 3_600_000;
+/// It earns no more than this, so that a station that has fallen behind knows how long the metadata can be.
+pub(crate) const MAX_LEAF_SPANS: u64 = 512;
 /// The most files being written at once, so that a large model is never copied whole.
 pub(crate) const CHECKPOINTS_IN_FLIGHT: usize = 3;
 /// A model is cut into enough fragments for each to have at most about this many parameters.
@@ -91,6 +93,8 @@ pub(crate) const SCRUB_BYTES: usize = 1 << 20;
 pub(crate) const MAX_ENTRIES: usize = 1 << 14;
 /// The partly trusted stations may together count for this many times their expected share.
 pub(crate) const PARTICIPATION_HEADROOM: f32 = 1.25;
+/// The weight of the latest gap between a station's sealed updates, in their running mean.
+pub(crate) const GAP_BLEND: f32 = 0.25;
 /// The share of any member's link that everyone's rows may take, since it may lead.
 pub(crate) const ROWS_LINK_SHARE: f32 = 0.01;
 /// How many witnesses a member asks while there may still be a leader, and at the very start of a run.

@@ -116,7 +116,7 @@ class Run:
         places = [(f"{hosts.add(i, mbit)}:7000", mbit) for i, mbit in enumerate(LINKS_MBIT)]
         # It only dials out, and so is never given a seat on the council.
         places[LEAF] = (None, LINKS_MBIT[LEAF])
-        folders = _native.found_locally(folder, start, places, 864_000, QUANT_STEP)
+        folders = _native.found_locally(folder, start, places, 864_000, QUANT_STEP, None)
         for copy in folder.glob("*/**/start.safetensors"):
             copy.unlink()
             copy.hardlink_to(start)

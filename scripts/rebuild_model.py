@@ -14,6 +14,7 @@ import sys
 from pathlib import Path
 
 import numpy as np
+from rounded_weights import Rounded, follow
 from sealed_step import Strip, take_step
 
 f32, u64 = np.float32, np.uint64
@@ -69,21 +70,44 @@ def sum_of(seal, updates, fragments, length):
     return total
 
 
+class Fragment:
+    """The optimiser's strips, and on the coarse stream the rounded weights that follow them."""
+
+    def __init__(self, weights, is_sparing):
+        self.is_sparing = is_sparing
+        self.strips = [Strip(one, is_sparing) for one in weights]
+        self.rounded, self.boosts = [Rounded(one) for one in weights], [f32(1)] * len(weights)
+
+    def take(self, seal, total, norm_bound):
+        coarse = seal.get("coarse")
+        if coarse and coarse["restarted"]:
+            self.strips = [Strip(one.weights, self.is_sparing) for one in self.rounded]
+            for strip, boost in zip(self.strips, self.boosts, strict=True):
+                strip.boost = boost
+        befores = [strip.iterate for strip in self.strips]
+        if seal["step"]:
+            unit = f32(seal["round_params"]["scale"]["quant_step"]) / f32(seal["stations"])
+            take_step(self.strips, seal["step"], total.astype(f32) * unit)
+        afters = [strip.iterate for strip in self.strips]
+        if coarse and (moved := follow(self.rounded, befores, afters, norm_bound)):
+            self.rounded, self.boosts = moved, [strip.boost for strip in self.strips]
+
+
 def rebuild(folder, updates, seals):
-    layout = json.loads((folder / "report.json").read_text())["layout"]
+    report = json.loads((folder / "report.json").read_text())
+    layout, norm_bound = report["layout"], report["norm_bound"] or np.inf
     weights, columns = read_model(folder / "initial.safetensors")
     lengths = [sum(b - a for a, b in spans) for spans in layout]
     sparing = [len(layout) > 8 or length >= 900_000 for length in lengths]
     fragments = [
-        [Strip(weights[a:b].reshape(-1, columns[a]).copy(), is_sparing) for a, b in spans]
+        Fragment([weights[a:b].reshape(-1, columns[a]).copy() for a, b in spans], is_sparing)
         for spans, is_sparing in zip(layout, sparing, strict=True)
     ]
     for seal in seals:
         total = sum_of(seal, updates, len(layout), lengths[seal["fragment"]])
-        if seal["step"]:
-            unit = f32(seal["round_params"]["scale"]["quant_step"]) / f32(seal["stations"])
-            take_step(fragments[seal["fragment"]], seal["step"], total.astype(f32) * unit)
-    for spans, strips in zip(layout, fragments, strict=True):
+        fragments[seal["fragment"]].take(seal, total, norm_bound)
+    for spans, fragment in zip(layout, fragments, strict=True):
+        strips = fragment.rounded if "coarse" in seals[0] else fragment.strips
         for (a, b), strip in zip(spans, strips, strict=True):
             weights[a:b] = strip.weights.ravel()
     return weights

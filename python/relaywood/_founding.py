@@ -8,6 +8,7 @@ import socket
 import tempfile
 from itertools import islice
 from pathlib import Path
+from typing import Literal
 
 import torch
 from torch import nn
@@ -35,13 +36,18 @@ def found_locally(
     *,
     stations: int,
     planned_s: float,
+    stream: Literal["full", "coarse"] | None = None,
 ) -> list[Path]:
-    """Founds a run whose stations are all on this machine, and returns their folders."""
+    """Founds a run whose stations are all on this machine, and returns their folders.
+
+    `stream` says what travels outward: whole sums, or changes of about a bit a parameter. By default
+    that follows from the model's size.
+    """
     places = [(address, LOOPBACK_MBIT) for address in _local_addresses(stations)]
     with tempfile.TemporaryDirectory() as scratch:
         start = Path(scratch) / "start.safetensors"
         save(model, optimizer, start)
-        return _native.found_locally(Path(folder), start, places, planned_s, None)
+        return _native.found_locally(Path(folder), start, places, planned_s, None, stream)
 
 
 def _local_addresses(count: int) -> list[str]:

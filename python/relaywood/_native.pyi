@@ -33,4 +33,5 @@ def found_locally(
     stations: Sequence[tuple[str | None, float]],
     planned_s: float,
     quant_step: float | None,
+    stream: str | None,
 ) -> list[Path]: ...

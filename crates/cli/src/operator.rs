@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use relaywood_proto::{Change, Station, StationId, Trust};
+use relaywood_proto::{Change, Station, StationId, Stream, Trust};
 use relaywood_station::Error;
 use relaywood_station::deploy::{Card, Founding, Operator};
 use relaywood_task::Mlp;
@@ -114,6 +114,10 @@ pub struct Found {
     /// The seats on the council [default: up to 7, by the roster's size]
     #[arg(long)]
     council_size: Option<u32>,
+    /// What travels outward: `full` sums, or `coarse` changes of about a bit a parameter
+    /// [default: coarse if the links or the model's size would make a sweep long]
+    #[arg(long)]
+    stream: Option<Stream>,
 }
 
 fn above_zero(text: &str) -> Result<f32, &'static str> {
@@ -168,6 +172,7 @@ impl Found {
             settings.staleness_bound = self.staleness_bound;
             settings.refuse_after = self.refuse_after;
             settings.council_size = self.council_size;
+            settings.stream = self.stream.unwrap_or(settings.stream);
         })?;
         let genesis = operator.genesis();
         let (stations, parameters) = (genesis.roster.size(), genesis.settings.layout.parameters);

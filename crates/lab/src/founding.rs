@@ -4,7 +4,7 @@ use std::net::TcpListener;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
-use relaywood_proto::{Genesis, Roster, Settings, Station, StationId, Trust};
+use relaywood_proto::{Genesis, Roster, Settings, Station, StationId, Stream, Trust};
 use relaywood_station::{Identity, prepare_state};
 
 use crate::cluster;
@@ -96,6 +96,10 @@ fn adjusted(mut settings: Settings, scenario: &Scenario) -> Settings {
     settings.council_size = protocol.council_size;
     settings.lockstep = protocol.lockstep;
     settings.relaying = protocol.relaying;
+    // A synchronous run is a rival, and takes its steps exactly unless it is told otherwise.
+    let usual = if protocol.lockstep.is_some() { Stream::Full } else { settings.stream };
+    settings.stream = protocol.stream.unwrap_or(usual);
+    settings.quant_step = protocol.quant_step;
     settings.min_diameter = scenario.tree.min_diameter;
     settings
 }

@@ -5,10 +5,11 @@
 //! - The leader chooses each round's [`Step`] with the functions in [`tune`], from the user's
 //!   [`Optimizer`], the [`Recipe`] and a [`Survey`] of the stations.
 //! - Every station applies that step and the round's sum to its copy of a fragment's [`Params`], and
-//!   gets the same bits.
+//!   gets the same bits. On the coarse stream only a few do, and the rest follow with [rounded](Params::rounded) weights.
 
 mod accumulator;
 mod divergence;
+mod lattice;
 mod learner;
 mod look;
 mod matrix;
@@ -23,6 +24,7 @@ pub mod tune;
 mod vector;
 
 pub use divergence::Diverging;
+pub use lattice::change_len;
 pub use learner::{Learner, Scale};
 pub use look::{Heard, Outlook};
 pub use params::{Damping, Params, Step};

@@ -67,8 +67,22 @@ pub(crate) const LARGE_MODEL: usize = 1 << 23;
 pub(crate) const WORKED_PER_US: usize = 4;
 /// What one parameter of a sealed sum is assumed to take before any has been measured.
 pub(crate) const NOMINAL_BITS: f32 = 5.0;
+/// The same, for a change on the coarse stream.
+pub(crate) const COARSE_BITS: f32 = 1.0;
+/// A run gets the coarse stream if whole sums would make a sweep longer than this.
+pub(crate) const LONGEST_FULL_SWEEP_S: f32 = 5.0;
+/// The quantisation step there, against an update's root mean square. An update then takes a bit a value too.
+pub(crate) const COARSE_QUANT_STEP: f32 = 4.0;
+/// A change is noisier than the step that it follows, so that step gets this share of the change's limit.
+pub(crate) const KEPT_STEP_SHARE: f32 = 0.5;
+/// The most sweeps for which the close of a run waits for the remainder to be paid out.
+pub(crate) const PAYOUT_SWEEPS: u32 = 3;
+/// Off the council, rounded weights are saved at most as often as this many parameters a second allows.
+pub(crate) const SAVED_PER_S: usize = 2_000_000;
 /// The least memory given to recent seals. A large model gets a byte for each parameter.
 pub(crate) const RECENT_BYTES: usize = 4 << 20;
+/// On the coarse stream it gets this many, which hold about thirty sweeps.
+pub(crate) const RECENT_CHANGE_BYTES_PER_VALUE: usize = 3;
 /// A fragment's snapshot is as long as about twenty of its sums, so a long replay is the slow way back.
 pub(crate) const RECENT_SWEEPS: usize = 64;
 /// A disk that is further behind than this is left to catch up by checkpoints.

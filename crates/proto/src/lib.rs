@@ -47,12 +47,12 @@ pub use state::certificates::{Certificate, Certificates};
 pub use state::chain::{Chain, Mark, Metadata};
 pub use state::checkpoint::{saved_chain, saved_params};
 pub use state::flips::Flip;
-pub use state::genesis::{Genesis, Lockstep, Relaying, Settings};
+pub use state::genesis::{Genesis, Lockstep, Relaying, Settings, Stream};
 pub use state::halt::{Corruption, Halt, STATE_VERSION};
 pub use state::layout::Layout;
 pub use state::ledger::{Account, Ledger, Span};
 pub use state::roster::{Roster, Station, Trust};
-pub use state::seal::{Amendment, Seal};
+pub use state::seal::{Amendment, Coarse, Seal};
 pub use state::update::{Entry, RoundParams, Update, Verdict, Weighting};
 pub use telemetry::{
     Bottleneck, Condition, Curve, Monitor, Percentiles, Repair, RunSummary, StationMetrics,

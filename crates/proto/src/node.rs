@@ -338,7 +338,7 @@ impl Node {
             return Err(Rejection::Malformed("a number out of range"));
         }
         let place = self.place();
-        let Node { cx, follower, origin, relay, guard, tree, telemetry, .. } = self;
+        let Node { cx, follower, origin, relay, consensus, guard, tree, telemetry, .. } = self;
         let chain = follower.chain();
         match (link, message) {
             (_, Epoch(epoch)) => follower.handle_epoch(cx, link, epoch)?,
@@ -363,8 +363,13 @@ impl Node {
 
             (Out(peer), Heartbeat(heartbeat)) => self.on_heartbeat(peer, heartbeat)?,
             (Out(peer), Parcel(parcel)) => relay.handle_outward(cx, chain, place, peer, parcel)?,
-            (Out(peer), Sealed { edge, .. } | Metadata { edge, .. } | Snapshot { edge, .. })
-                if !place.is_on_edge(peer, edge) => {}
+            (
+                Out(peer),
+                Sealed { edge, .. }
+                | Metadata { edge, .. }
+                | Snapshot { edge, .. }
+                | Merged { edge, .. },
+            ) if !place.is_on_edge(peer, edge) => {}
             (Out(_), Sealed { sent_at, seal, remainder, .. }) => {
                 let has_sum = remainder != Remainder::Withheld;
                 tree.time_arrival(cx, place, Route::Tree, has_sum.then_some(sent_at));
@@ -380,7 +385,19 @@ impl Node {
                 tree.time_arrival(cx, place, Route::Tree, None);
                 follower.handle_snapshot(cx, fragment, &tensors)?;
             }
+            (Out(_), Merged { sent_at, fragment, since, change, .. }) => {
+                tree.time_arrival(cx, place, Route::Tree, Some(sent_at));
+                follower.handle_merged(cx, fragment, since, &change)?;
+            }
 
+            (In(peer), WantOptimiser(fragment)) => {
+                if Guard::may_do_council_business(cx, chain, peer) {
+                    consensus.handle_want_optimiser(cx, chain, peer, fragment);
+                }
+            }
+            (Out(peer), Optimiser { fragment, round, tensors }) => {
+                consensus.handle_optimiser(cx, follower, peer, (fragment, round, &tensors))?;
+            }
             (_, Telemetry(message)) => telemetry.handle(cx, chain, relay, place, link, message)?,
             (_, Council(message)) => self.on_council(link.peer(), message),
             _ => return Err(Rejection::Forbidden("a message that does not go in that direction")),
@@ -465,12 +482,12 @@ impl Node {
             }
             consensus.advance(cx, follower, &members, &relay.children_fed_by_raft());
         }
-        while let Some((round, proposal)) = self.consensus.next_committed(&self.follower) {
-            self.on_committed(round, &proposal);
+        while let Some((_, proposal)) = self.consensus.next_committed(&self.follower) {
+            self.on_committed(&proposal);
         }
         let mut proven = self.consensus.proven_committed(&self.follower);
-        while let Some((round, proposal)) = proven.next(&self.follower) {
-            self.on_committed(round, &proposal);
+        while let Some((_, proposal)) = proven.next(&self.follower) {
+            self.on_committed(&proposal);
         }
     }
 
@@ -559,9 +576,9 @@ impl Node {
 
 /// What one role has found, and the others must hear of.
 impl Node {
-    fn on_committed(&mut self, round: Round, proposal: &[u8]) {
+    fn on_committed(&mut self, proposal: &[u8]) {
         let outcome = |seal: &_| self.consensus.sealer()?.outcome(seal);
-        let change = self.follower.handle_committed(&mut self.cx, round, proposal, outcome);
+        let change = self.follower.handle_committed(&mut self.cx, proposal, outcome);
         self.on_change(change);
     }
 
@@ -753,7 +770,9 @@ impl Node {
     pub fn flip_bit(&mut self, place: Flip, bit: usize) -> bool {
         let flipped = match place {
             Flip::Fragment(_) | Flip::Ledger | Flip::Steps(_) => self.follower.flip_bit(place, bit),
-            Flip::ProposedLedger | Flip::Proposal => self.consensus.flip_bit(place, bit),
+            Flip::ProposedLedger | Flip::Proposal | Flip::Optimiser(_) => {
+                self.consensus.flip_bit(place, bit)
+            }
             Flip::Sum => self.relay.flip_bit(bit),
             Flip::Update => self.origin.flip_bit(bit),
         };

@@ -33,6 +33,9 @@ pub(crate) const MAX_JITTER_MARGIN: Micros = 300 * MS;
 pub(crate) const MAX_PARCEL_MARGIN: Micros = 2 * SECOND;
 /// After sums have queued for a link, it gets only sealed ones for this long.
 pub(crate) const SEALS_ONLY_FOR: Micros = 5 * SECOND;
+/// On the coarse stream, changes that are older than this and have been followed by others are merged.
+/// A relay that is less far behind is better off with each: it stays whole, and keeps its children.
+pub(crate) const LONGEST_REPLAY: Micros = 10 * SECOND;
 
 // The model, and the disk.
 
@@ -43,6 +46,10 @@ pub(crate) const SEAL_BATCH_TIME: Micros = SECOND;
 
 // The council.
 
+/// How long a member waits for another to send the optimiser's state, beyond what the links need.
+pub(crate) const KEEPER_PATIENCE: Micros = 2 * SECOND;
+/// How long it waits before it asks again, after an answer that brought none.
+pub(crate) const KEEPER_RETRY: Micros = 100 * MS;
 /// A tick is this fraction of the election timeout, which follows the measured delays.
 pub(crate) const ELECTION_TICKS: usize = 10;
 /// The ticks between Raft's heartbeats.

@@ -2,8 +2,9 @@
 
 use std::path::{Path, PathBuf};
 
+use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
-use relaywood_proto::Trust;
+use relaywood_proto::{Stream, Trust};
 use relaywood_station::Result;
 use relaywood_station::deploy::{Card, Folder, Founding, Local, Operator};
 
@@ -16,8 +17,11 @@ pub fn found_locally(
     stations: Vec<(Option<String>, f32)>,
     planned_s: f32,
     quant_step: Option<f32>,
+    stream: Option<&str>,
 ) -> PyResult<Vec<PathBuf>> {
-    py.detach(|| found(&folder, start, stations, planned_s, quant_step)).map_err(crate::raise)
+    let stream = stream.map(str::parse::<Stream>).transpose().map_err(PyValueError::new_err)?;
+    py.detach(|| found(&folder, start, stations, planned_s, quant_step, stream))
+        .map_err(crate::raise)
 }
 
 fn found(
@@ -26,6 +30,7 @@ fn found(
     places: Vec<(Option<String>, f32)>,
     planned_s: f32,
     quant_step: Option<f32>,
+    stream: Option<Stream>,
 ) -> Result<Vec<PathBuf>> {
     let (mut homes, mut stations) = (Vec::new(), Vec::new());
     for (region, (address, link_mbit)) in (0..).zip(places) {
@@ -39,7 +44,8 @@ fn found(
     let founding =
         Founding { name: "local".to_owned(), stations, weights, sgd_rate: None, planned_s };
     let operator = Operator::found(&folder.join("operator"), founding, |settings| {
-        settings.quant_step = quant_step
+        settings.quant_step = quant_step;
+        settings.stream = stream.unwrap_or(settings.stream);
     })?;
     homes.iter().try_for_each(|home| Folder::join(home, &operator.invitation()).map(drop))?;
     Ok(homes)

@@ -169,6 +169,12 @@ fn write_message(f: &mut fmt::Formatter, message: &Message) -> fmt::Result {
         }
         Message::Metadata { edge, seal, .. } => write!(f, "Metadata {edge:?} {}", seal.round),
         Message::Snapshot { edge, fragment, .. } => write!(f, "Snapshot {edge:?} {fragment:?}"),
+        Message::Merged { edge, fragment, since, .. } => {
+            write!(f, "Merged {edge:?} {fragment:?} since {since}")
+        }
+        Message::Optimiser { fragment, round, tensors } => {
+            write!(f, "Optimiser {fragment:?} at {round} in {} tensors", tensors.len())
+        }
         other => {
             let noise = ["Council(CouncilMessage(", "Raft(RaftMessage ", "Position ", "StationId"];
             let text = noise.iter().fold(format!("{other:?}"), |text, word| text.replace(word, ""));

@@ -4,12 +4,13 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use relaywood_optim::Rate;
 use relaywood_proto::{
-    Genesis, Layout, MS, Micros, Relaying, Roster, SECOND, Settings, Station, StationId, Trust,
+    Flip, Genesis, Layout, MS, Micros, Relaying, Roster, SECOND, Settings, Station, StationId,
+    Stream, Trust,
 };
 
 use crate::keys::FakeKeys;
 use crate::operator::OPERATOR;
-use crate::{Attack, Dice, Fault, Operator, log_uniform};
+use crate::{Attack, Dice, Fault, Harm, Operator, log_uniform};
 
 /// One station's circumstances.
 #[derive(Clone, Debug)]
@@ -153,7 +154,29 @@ impl Scenario {
             scenario.draw_flips(dice);
         }
         scenario.draw_amnesia();
+        scenario.draw_stream();
         scenario
+    }
+
+    /// Half of all runs are on the coarse stream. The dice are their own, like those of the flips.
+    fn draw_stream(&mut self) {
+        let dice = &mut Dice::seed_from_u64(self.seed ^ 0x636f_6172);
+        if dice.random() {
+            self.use_coarse_stream();
+            for fault in &mut self.faults {
+                if let Harm::Flip(place @ Flip::Fragment(_), _) = &mut fault.harm
+                    && let Flip::Fragment(id) = *place
+                    && dice.random_ratio(1, 3)
+                {
+                    *place = Flip::Optimiser(id);
+                }
+            }
+        }
+    }
+
+    /// Puts the run on the coarse stream. Its usual quantisation step would round these trainers' values to zero.
+    pub fn use_coarse_stream(&mut self) {
+        (self.settings.stream, self.settings.quant_step) = (Stream::Coarse, Some(0.25));
     }
 
     /// Half of all runs may lose any disks, and half of those are sure to lose many. The dice are their

@@ -17,7 +17,8 @@ use std::{env, fs, io, thread};
 
 use relaywood_optim::{Rate, Step};
 use relaywood_proto::{
-    self as proto, Event, Genesis, Lockstep, Node, Roster, Round, Settings, StationId, Trust,
+    self as proto, Event, Genesis, Lockstep, Node, Roster, Round, Settings, StationId, Stream,
+    Trust,
 };
 use relaywood_station::{Config, Identity, Station, Trainer, prepare_state};
 
@@ -92,6 +93,7 @@ fn found(places: &[String], quant_step: f32, weights: &[f32]) -> Result<Genesis>
     let settings = Settings {
         lockstep: Some(Lockstep { steps: 1000, speed: 1.0, memory: 1.0 }),
         quant_step: Some(quant_step),
+        stream: Stream::Full,
         // The default follows the weights, which are zeros here, and would clip the vectors.
         norm_bound: 1e6,
         ..Settings::new(weights, &[[weights.len(), 1]], &roster, Rate::Sgd(0.1), 86_400.0)

@@ -58,6 +58,7 @@ fn seal(round: u64) -> Applied {
         step: None,
         sum: Digest::default(),
         checksum: 15,
+        coarse: None,
         state: Digest::default(),
         seal: Digest::default(),
         term: 1,

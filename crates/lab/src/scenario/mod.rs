@@ -8,7 +8,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail};
-use relaywood_proto::{Lockstep, Relaying};
+use relaywood_proto::{Lockstep, Relaying, Stream};
 use serde::{Deserialize, Serialize};
 
 pub use draw::{Draw, Purpose};
@@ -149,6 +149,10 @@ pub struct Limits {
 pub struct Protocol {
     /// When unsealed sums are passed on.
     pub relaying: Relaying,
+    /// What travels outward with a seal. By default that follows from the model and the links.
+    pub stream: Option<Stream>,
+    /// The quantisation step, against the root mean square of an update.
+    pub quant_step: Option<f32>,
     /// The length of a round.
     pub round_ms: Option<u32>,
     /// The number of fragments.

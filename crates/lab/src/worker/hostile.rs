@@ -51,7 +51,10 @@ impl Tap for Attacker {
         let Some(attack) = self.switch.get() else { return out.push(Outgoing::Message(message)) };
         let carries_sum = matches!(message, Message::Parcel(_) | Message::Sealed { .. });
         match (attack, &mut message) {
-            (Attack::Drop, Message::Metadata { .. } | Message::Snapshot { .. }) => return,
+            (
+                Attack::Drop,
+                Message::Metadata { .. } | Message::Snapshot { .. } | Message::Merged { .. },
+            ) => return,
             (Attack::Drop, _) if carries_sum => return,
             (Attack::Garbage, _) if carries_sum => return out.push(self.garble(message)),
             (Attack::Garbage, Message::Ping(_)) => out.push(self.garble(message.clone())),
@@ -164,15 +167,22 @@ fn len_of(chain: &Chain, round: Round) -> usize {
 
 /// Changes each value of the message's vector, and makes the checksum fit.
 fn alter(chain: &Chain, message: &mut Message, change: impl Fn(i32) -> i32) {
-    let (round, packed, checksum) = match message {
-        Message::Parcel(Parcel { round, sum, checksum, .. }) => (*round, sum, Some(checksum)),
+    let (len, packed, checksum) = match message {
+        Message::Parcel(Parcel { round, sum, checksum, .. }) => {
+            (len_of(chain, *round), sum, Some(checksum))
+        }
         Message::Sealed { seal, remainder, .. } => match remainder {
-            Remainder::Whole(rest) | Remainder::Beyond { rest, .. } => (seal.round, rest, None),
+            Remainder::Whole(rest) | Remainder::Beyond { rest, .. } => {
+                (seal.outward_len(chain.layout()), rest, None)
+            }
             Remainder::Withheld => return,
         },
+        Message::Merged { fragment, change, .. } => {
+            (chain.layout().change_len(*fragment), change, None)
+        }
         _ => return,
     };
-    let Ok(values) = packed.unpack(len_of(chain, round)) else { return };
+    let Ok(values) = packed.unpack(len) else { return };
     let changed = Vector(values.0.into_iter().map(change).collect());
     *packed = changed.pack();
     checksum.into_iter().for_each(|checksum| *checksum = changed.checksum());

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use rand::Rng;
 
+use super::keeper::Keeper;
 use super::leader::{Briefing, Leader};
 use super::{Circumstances, Council, Outsider, Progress, Promise, Testimony, founding_log};
 use crate::council::sealer::Sealer;
@@ -11,8 +12,8 @@ use crate::io::context::Context;
 use crate::relay::Relay;
 use crate::state::follower::Follower;
 use crate::{
-    AdminCommand, Chain, CouncilMessage, Event, File, Flip, Link, Message, Micros, Rejection,
-    Round, Schedule, Seal, StationId, Ticket,
+    AdminCommand, Chain, CouncilMessage, Event, File, Flip, FragmentId, Link, Message, Micros,
+    Rejection, Round, Schedule, Seal, StationId, Ticket,
 };
 
 #[derive(Default)]
@@ -21,6 +22,7 @@ pub(crate) struct Consensus {
     outsider: Outsider,
     promise: Promise,
     leader: Option<Leader>,
+    keeper: Keeper,
     /// Whether the operator has just made this station the founder of an epoch. Only memory holds it, so
     /// that a station that loses its disk later can never found the same epoch again.
     founding: bool,
@@ -133,7 +135,7 @@ impl Consensus {
     }
 
     pub fn on_halt(&mut self) {
-        (self.seat, self.leader) = (None, None);
+        (self.seat, self.leader, self.keeper) = Default::default();
     }
 
     /// Follows the metadata, which says who has a seat.
@@ -152,6 +154,9 @@ impl Consensus {
         // Metadata that is older than the log may simply not know of the seat yet.
         if let Some(council) = self.seat.take_if(|c| !seated && round >= c.committed_round()) {
             self.outsider = council.leave(&mut cx.effects);
+        }
+        if self.seat.is_none() && !self.founding {
+            self.keeper = Keeper::default();
         }
     }
 
@@ -186,8 +191,45 @@ impl Consensus {
             relying,
             others_backing_off: &members.others_backing_off,
             backing_off: members.backing_off,
+            lacks_optimiser: self.keeper.missing(follower.chain()).next().is_some(),
         };
         council.advance(cx.now, &around, &mut cx.effects);
+        if cx.settings().is_coarse() {
+            self.keeper.advance(
+                cx,
+                council,
+                follower,
+                self.leader.as_ref().and_then(Leader::sealer),
+            );
+        }
+    }
+
+    /// Another member asks for the optimiser's state for a fragment.
+    pub fn handle_want_optimiser(
+        &self,
+        cx: &mut Context,
+        chain: &Chain,
+        peer: StationId,
+        id: FragmentId,
+    ) {
+        self.keeper.handle_want(cx, chain, peer, id);
+    }
+
+    /// Another member has sent that state, as of some round.
+    pub fn handle_optimiser(
+        &mut self,
+        cx: &Context,
+        follower: &Follower,
+        peer: StationId,
+        state: (FragmentId, Round, &[Bytes]),
+    ) -> Result<(), Rejection> {
+        let Some(council) = &self.seat else { return Ok(()) };
+        self.keeper.handle_state(cx, (council, follower), peer, state)
+    }
+
+    /// For how many fragments this member lacks the optimiser's state.
+    pub fn missing_optimisers(&self, chain: &Chain) -> usize {
+        self.seat().map_or(0, |_| self.keeper.missing(chain).count())
     }
 
     /// The next committed proposal that the follower can take, and that the tree has not brought already.
@@ -232,6 +274,7 @@ impl Consensus {
     pub fn flip_bit(&mut self, place: Flip, bit: usize) -> Option<()> {
         match place {
             Flip::ProposedLedger => self.sealer_mut()?.flip_bit(bit),
+            Flip::Optimiser(id) => self.keeper.flip_bit(id, bit),
             _ => self.seat.as_mut()?.flip_bit(bit),
         }
     }
@@ -350,7 +393,7 @@ impl Consensus {
         briefing: &mut Briefing,
     ) {
         if let (Some(leader), Some(council)) = (&mut self.leader, &mut self.seat) {
-            leader.seal(cx, council, follower, relay, briefing);
+            leader.seal(cx, council, (follower, &self.keeper), relay, briefing);
         }
     }
 }

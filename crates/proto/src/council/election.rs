@@ -83,6 +83,8 @@ impl Council {
                 && around.reached >= Some(self.log().base.round);
             let others = around.seats.iter().filter(|id| Some(**id) != self.timer.last_leader);
             let rank = others.take_while(|id| **id != self.me).count();
+            // Every member that has the optimiser's state gets its turn first.
+            let rank = rank + if around.lacks_optimiser { around.seats.len() } else { 0 };
             if !fit {
                 self.raft.stand_down();
             }

@@ -1,7 +1,8 @@
 //! One term as the leader: whether to seal, and what goes in each seal besides the sum.
 
+use super::keeper::Keeper;
 use super::{Council, Quorum};
-use crate::config::MAX_WINDOW;
+use crate::config::{MAX_WINDOW, PAYOUT_SWEEPS};
 use crate::council::sealer::{Desk, Sealer};
 use crate::council::table::{Summary, Table};
 use crate::guard::Quarantines;
@@ -46,6 +47,8 @@ pub(super) struct Leader {
     /// The operator's command, until the next seal.
     command: Option<AdminCommand>,
     quarantines: Quarantines,
+    /// The round at which the run could first have been closed.
+    closable_at: Option<Round>,
 }
 
 impl Leader {
@@ -56,6 +59,7 @@ impl Leader {
             in_doubt_until: Round(0),
             command: None,
             quarantines: Quarantines::default(),
+            closable_at: None,
         }
     }
 
@@ -110,7 +114,7 @@ impl Leader {
         &mut self,
         cx: &mut Context,
         council: &mut Council,
-        follower: &Follower,
+        (follower, keeper): (&Follower, &Keeper),
         relay: &Relay,
         briefing: &mut Briefing,
     ) {
@@ -132,6 +136,7 @@ impl Leader {
             settings: &cx.genesis.settings,
             keys: &*cx.keys,
             replica: follower.replica(),
+            keeper,
             report,
             summary,
             bottleneck_mbit: tree.bottleneck_mbit(),
@@ -203,6 +208,7 @@ impl Leader {
         // A command to train for longer may have been proposed, and not have committed yet.
         let is_over = chain.is_over(cx.settings()) && sealer.is_overtime(cx.now, cx.settings());
         if !is_over || metadata.admin.closed {
+            self.closable_at = None;
             return None;
         }
         // Whoever has not drained may hold accepted updates, and only the operator may give up on those.
@@ -214,7 +220,12 @@ impl Leader {
             false => table.lifetime(),
         };
         let gives_up = metadata.admin.finish_at_s.is_some() && sealer.idle_for(cx.now) > patience;
-        (undrained.is_empty() || gives_up).then_some(Amendment::Close { undrained })
+        (undrained.is_empty() || gives_up).then_some(())?;
+        // Rounded weights are owed their remainder, which they get once the optimiser has stopped.
+        let (round, layout) = (sealer.tip().round(), chain.layout());
+        let waited = layout.age(*self.closable_at.get_or_insert(round), round);
+        let is_owed = cx.settings().is_coarse() && !metadata.marks.iter().all(|mark| mark.at_rest);
+        (!is_owed || waited >= PAYOUT_SWEEPS).then_some(Amendment::Close { undrained })
     }
 
     pub fn assert_invariants(&self, chain: &Chain) {

@@ -15,6 +15,7 @@
 //! | `leading` | what only a leader does |
 //! | `handover` | when a leader makes way for another |
 //! | `seats` | who sits, and how a member is replaced |
+//! | `keeper` | the optimiser's state, on the coarse stream |
 //! | `log`, `wire` | the log and the messages, in our own encoding |
 //! | `raft` | the library, which no other file names |
 //! | `sealer`, `period`, `table`, `participation` | on the leader: the next seal, from how the stations are doing |
@@ -22,6 +23,7 @@
 mod consensus;
 mod election;
 mod handover;
+mod keeper;
 mod leader;
 mod leading;
 mod log;
@@ -80,6 +82,8 @@ pub(crate) struct Circumstances<'a> {
     pub others_backing_off: &'a [StationId],
     /// Whether our link has proved too slow for a leader.
     pub backing_off: bool,
+    /// Whether we lack some of the optimiser's state, and would have to restart it if we led.
+    pub lacks_optimiser: bool,
 }
 
 pub(crate) struct Council {
@@ -209,6 +213,18 @@ impl Council {
 
     pub fn pop_committed(&mut self) {
         self.delivered += 1;
+    }
+
+    /// The committed proposals in the log that come after `round`, oldest first.
+    pub fn committed_since(&self, round: Round) -> Vec<(Round, &Bytes)> {
+        let entries = (0..=self.log().committed().index).rev().map_while(|at| self.log().get(at));
+        let proposals = entries.filter_map(|entry| match entry.purpose {
+            Purpose::Seal(sealed) => Some((sealed, &entry.data)),
+            _ => None,
+        });
+        let mut proposals: Vec<_> = proposals.take_while(|(sealed, _)| *sealed > round).collect();
+        proposals.reverse();
+        proposals
     }
 
     /// The proposals that are not known to be committed, oldest first.

@@ -9,7 +9,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use relaywood_optim::{Conditions, Powers, Recipe, Survey, tune};
 
-use crate::config::{MAX_ARREARS, MAX_OPENED, MAX_WINDOW, NOMINAL_BITS, ROUNDS_PER_COMMIT_LATENCY};
+use crate::config::{
+    COARSE_BITS, COARSE_QUANT_STEP, KEPT_STEP_SHARE, MAX_ARREARS, MAX_OPENED, MAX_WINDOW,
+    NOMINAL_BITS, ROUNDS_PER_COMMIT_LATENCY,
+};
+use crate::council::keeper::{Keeper, Optimiser};
 use crate::council::participation::Participation;
 use crate::council::period::{self, Needs};
 use crate::council::table::Summary;
@@ -31,6 +35,7 @@ pub(crate) struct Desk<'a> {
     pub settings: &'a Settings,
     pub keys: &'a dyn Keys,
     pub replica: &'a Replica,
+    pub keeper: &'a Keeper,
     pub report: &'a Report,
     pub summary: &'a Summary,
     pub bottleneck_mbit: f32,
@@ -39,18 +44,27 @@ pub(crate) struct Desk<'a> {
     pub stable: Round,
 }
 
+/// Where a proposal in flight leads.
+struct Outcome {
+    fragment: Fragment,
+    outward: Arc<Vector>,
+    /// The optimiser's state, if it is kept apart.
+    optimiser: Option<Fragment>,
+}
+
 pub(crate) struct Sealer {
     tip: Chain,
     /// The first round that this leader has sealed, or will.
     pub first_round: Round,
-    /// The state that each proposal in flight leads to, and its sum.
-    ahead: BTreeMap<Round, (Fragment, Arc<Vector>)>,
+    ahead: BTreeMap<Round, Outcome>,
     schedule: Schedule,
     /// No round is proposed before this, even if it is due.
     not_before: Micros,
     target_period: Micros,
     /// A running mean of the bytes that a round puts on an edge.
     round_bytes: f32,
+    /// The same, for the exact sum. On the coarse stream that goes inward, and to the council.
+    sum_bytes: f32,
     /// The moment at which the training clock read zero.
     clock_zero: Micros,
     /// When a round last had a vector in it.
@@ -70,6 +84,8 @@ impl Sealer {
         let head = chain.head();
         let period = head.map_or(FIRST_PERIOD, |seal| Micros::from(seal.period_us));
         let round = chain.round() + 1;
+        let bytes = |bits: f32| chain.layout().len(FragmentId(0)) as f32 * bits / 8.0;
+        let is_coarse = head.is_some_and(|seal| seal.coarse.is_some());
         let at =
             old.map_or(now, |old| old.close(round)).clamp(now - MAX_ARREARS * period, now + period);
         Sealer {
@@ -79,7 +95,8 @@ impl Sealer {
             schedule: Schedule { round, at, period, quickening: None },
             not_before: now + NEW_LEADER_WAIT,
             target_period: period,
-            round_bytes: chain.layout().len(FragmentId(0)) as f32 * NOMINAL_BITS / 8.0,
+            round_bytes: bytes(if is_coarse { COARSE_BITS } else { NOMINAL_BITS }),
+            sum_bytes: bytes(NOMINAL_BITS),
             clock_zero: applied_at - head.map_or(0, |seal| seal.elapsed_ms as Micros * MS),
             fed_at: now,
             busy_at: now,
@@ -128,13 +145,18 @@ impl Sealer {
 
     /// Forgets fragments that the replica has caught up with.
     pub fn note_committed(&mut self, round: Round) {
-        self.ahead.retain(|_, (fragment, _)| fragment.round > round);
+        self.ahead.retain(|ahead, _| *ahead > round);
     }
 
-    /// The state after one of our own seals, and its sum, so that neither is worked out twice.
+    /// The state after one of our own seals, and its outward vector, so that neither is worked out twice.
     pub fn outcome(&self, seal: &Seal) -> Option<(Fragment, Arc<Vector>)> {
-        let ahead = self.ahead.get(&seal.round);
-        ahead.filter(|(after, _)| after.digest == seal.state).cloned()
+        let ahead = self.ahead.get(&seal.round).filter(|one| one.fragment.digest == seal.state)?;
+        Some((ahead.fragment.clone(), ahead.outward.clone()))
+    }
+
+    /// The same, for the optimiser's state on the coarse stream.
+    pub fn optimiser_after(&self, round: Round) -> Option<&Fragment> {
+        self.ahead.get(&round)?.optimiser.as_ref()
     }
 
     pub fn flip_bit(&mut self, bit: usize) -> Option<()> {
@@ -154,8 +176,10 @@ impl Sealer {
         let held = held.filter(|_| !self.tip.metadata().admin.closed);
         let id = self.tip.layout().fragment_of(round);
         let ahead = self.ahead.get(&self.tip.metadata().marks[id.index()].round);
-        let before = ahead.map(|(fragment, _)| fragment).or(desk.replica.current(&self.tip, id));
+        let before = ahead.map(|ahead| &ahead.fragment).or(desk.replica.current(&self.tip, id));
         let Some(before) = before.cloned() else { return Ok(None) };
+        let kept = ahead.map_or(desk.keeper.get(&self.tip, id), |ahead| ahead.optimiser.as_ref());
+        let optimiser = desk.settings.is_coarse().then(|| Optimiser::new(kept, &before.params));
         if self.tip.latest_round_params().is_none() {
             self.clock_zero = now;
         }
@@ -201,6 +225,7 @@ impl Sealer {
             step: None,
             sum: vector.digest(),
             checksum,
+            coarse: None,
             state: Digest::default(),
             metadata: Digest::default(),
             horizon: (round + window).clamp(self.tip.horizon(), self.tip.horizon() + MAX_OPENED),
@@ -219,21 +244,51 @@ impl Sealer {
             let progress = self.tip.metadata().marks[id.index()].progress;
             let expected = conditions.survey.updates_per_sweep(conditions.sweep_s);
             let updates = self.participation.count(&manifest, self.tip.roster(), expected);
+            let is_restarted = optimiser.as_ref().is_some_and(Optimiser::is_restarted);
+            let progress = if is_restarted { progress.restarted() } else { progress };
             let mut step = tune::step(&conditions, progress, updates);
-            step.power = self.powers.note(id.index(), &before.params);
-            seal.step = Some(bounded(step, &before.params, desk.settings.norm_bound));
+            let (mut state, mut bound) = (&before.params, desk.settings.norm_bound);
+            if let Some(optimiser) = &optimiser {
+                // Stations see only the iterate, so no average of it is kept.
+                (state, bound, step.average_share) =
+                    (&optimiser.params, KEPT_STEP_SHARE * bound, 1.0);
+            }
+            step.power = self.powers.note(id.index(), state);
+            seal.step = Some(bounded(step, state, bound));
         }
+        self.complete(now, desk, seal, (&before, optimiser), (&manifest, vector)).map(Some)
+    }
 
-        let after = desk.replica.stepped(&before, &seal, &vector);
+    /// Works out where a seal leads, signs it and checks it.
+    fn complete(
+        &mut self,
+        now: Micros,
+        desk: &Desk,
+        mut seal: Seal,
+        (before, optimiser): (&Fragment, Option<Optimiser>),
+        (manifest, sum): (&[Entry], Arc<Vector>),
+    ) -> Result<(Arc<Seal>, Bytes), Corruption> {
+        // The model is final once the run is closed, whatever remainder is left.
+        let bound = if self.tip.metadata().admin.closed { 0.0 } else { desk.settings.norm_bound };
+        let (mut outward, mut for_keepers, mut kept) = (sum.clone(), None, None);
+        if let Some(optimiser) = &optimiser {
+            let (coarse, after, change) = optimiser.lead(&before.params, (&seal, &sum), bound);
+            (seal.coarse, kept, outward, for_keepers) =
+                (Some(coarse), after, change.into(), Some(sum.pack()));
+        }
+        let after = desk.replica.stepped(before, &seal, &outward);
         seal.state = after.digest;
-        seal.metadata = Digest::of(&self.tip.metadata_after(&seal, &manifest));
+        seal.metadata = Digest::of(&self.tip.metadata_after(&seal, manifest));
         seal.signature = desk.keys.sign(&seal.digest());
-        let proposal = Proposal { seal: Arc::new(seal), sum: vector.pack() };
+        let proposal = Proposal { seal: Arc::new(seal), outward: outward.pack(), for_keepers };
         let bytes = proposal.encode();
-        self.tip = audit(&bytes, (&self.tip, &before), desk.replica, desk.keys)?;
-        self.ahead.insert(round, (after, vector));
+        let check_change = |seal: &Seal, sum: &Vector| {
+            optimiser.map_or(Ok(()), |one| one.audit(&before.params, (seal, sum), bound))
+        };
+        self.tip = audit(&bytes, (&self.tip, before), desk.replica, desk.keys, check_change)?;
+        self.ahead.insert(after.round, Outcome { fragment: after, outward, optimiser: kept });
         self.reschedule(now, desk, &proposal);
-        Ok(Some((proposal.seal, bytes)))
+        Ok((proposal.seal, bytes))
     }
 
     /// Momentum runs on through empty rounds, but not once the stations have stopped.
@@ -257,7 +312,10 @@ impl Sealer {
             done: seconds(now - self.clock_zero) / self.tip.planned_s(desk.settings).max(1e-3),
             rate: desk.settings.optimizer.rate,
             recipe: Recipe::DEFAULT,
-            quant_step: desk.settings.quant_step,
+            quant_step: desk
+                .settings
+                .quant_step
+                .or(desk.settings.is_coarse().then_some(COARSE_QUANT_STEP)),
             synchronous: false,
         };
         // A synchronous run's first sweep is not a step.
@@ -307,9 +365,14 @@ impl Sealer {
 
     /// Sets the time of the next round.
     fn reschedule(&mut self, now: Micros, desk: &Desk, proposal: &Proposal) {
-        if !proposal.sum.0.is_empty() {
-            let bytes = proposal.sum.0.len() + proposal.seal.manifest.0.len() + 400;
-            self.round_bytes += (bytes as f32 - self.round_bytes) / 16.0;
+        let sum = proposal.for_keepers.as_ref().unwrap_or(&proposal.outward);
+        for (mean, vector) in
+            [(&mut self.round_bytes, &proposal.outward), (&mut self.sum_bytes, sum)]
+        {
+            if !vector.0.is_empty() {
+                let bytes = vector.0.len() + proposal.seal.manifest.0.len() + 400;
+                *mean += (bytes as f32 - *mean) / 16.0;
+            }
         }
         let needs = Needs {
             survey: &desk.summary.survey,

@@ -10,12 +10,12 @@ use crate::state::replica::{Replica, Sealed};
 use crate::telemetry::Subscription;
 use crate::timers::recent::Recent;
 use crate::timers::{
-    CHILD_TIMEOUT, DEADLINE_MARGIN, IDLE_LINK_TIMEOUT, MAX_JITTER_MARGIN, MAX_PARCEL_MARGIN,
-    PING_INTERVAL, SEALS_ONLY_FOR,
+    CHILD_TIMEOUT, DEADLINE_MARGIN, IDLE_LINK_TIMEOUT, LONGEST_REPLAY, MAX_JITTER_MARGIN,
+    MAX_PARCEL_MARGIN, PING_INTERVAL, SEALS_ONLY_FOR,
 };
 use crate::{
-    Chain, EdgeId, FragmentId, Layout, Link, Message, Micros, Packed, Remainder, Report, Round,
-    SECOND, Schedule, StationId, Vector,
+    Chain, EdgeId, FragmentId, Layout, Link, MS, Message, Micros, Packed, Remainder, Report, Round,
+    SECOND, Schedule, Seal, StationId, Vector,
 };
 
 /// The far end of a connection that came in.
@@ -158,7 +158,11 @@ impl Child {
                 (self.next, self.needy) = (seal.round + 1, true);
                 return Some(Message::Metadata { edge, seal, metadata });
             };
-            return Some(self.next_seal(now, chain, sealed, || Remainder::Whole(sealed.packed())));
+            let remainder = || match is_worth_merging(&sealed.seal, chain) {
+                true => Remainder::Withheld,
+                false => Remainder::Whole(sealed.packed()),
+            };
+            return Some(self.next_seal(now, chain, sealed, remainder));
         }
         if !idle || self.next != chain.round() + 1 {
             return None;
@@ -168,7 +172,15 @@ impl Child {
             let sweep = Micros::from(chain.head()?.period_us) * Micros::from(layout.fragments);
             self.rests_until = now + (now - sent_at).min(SWEEPS_BETWEEN_SNAPSHOTS * sweep);
         }
-        let (fragment, have) = self.behind.pop_first()?;
+        // A link that is too slow for all the fragments takes them in turn.
+        let (&fragment, &have) = self.behind.iter().min_by_key(|(_, have)| **have)?;
+        self.behind.remove(&fragment);
+        if let Some(since) = have
+            && let Some(missed) = replica.recall_since(fragment, since)
+        {
+            let change = effects.require(replica.merge(fragment, &missed))?;
+            return Some(Message::Merged { edge, sent_at: now, fragment, since, change });
+        }
         let next = have.map(|have| layout.next_round(fragment, have));
         let Some(sealed) = next.and_then(|round| replica.recall(round)) else {
             if now < self.rests_until {
@@ -176,7 +188,8 @@ impl Child {
                 return None;
             }
             self.snapshot_at = Some(now);
-            let tensors = effects.require(replica.current(chain, fragment)?.tensors())?;
+            let tensors =
+                effects.require(replica.current(chain, fragment)?.tensors(layout, fragment))?;
             return Some(Message::Snapshot { edge, fragment, tensors });
         };
         if sealed.seal.round < chain.metadata().marks[fragment.index()].round {
@@ -198,6 +211,13 @@ impl Child {
         let remainder = if of_no_use || self.is_spared { Remainder::Withheld } else { remainder() };
         Message::Sealed { edge: self.edge, sent_at: now, seal: sealed.seal.clone(), remainder }
     }
+}
+
+/// Whether a child that lacks this seal's change does better to ask for it with those that came after.
+fn is_worth_merging(seal: &Seal, chain: &Chain) -> bool {
+    let mark = chain.metadata().marks[chain.layout().fragment_of(seal.round).index()];
+    let age_ms = chain.elapsed_ms().saturating_sub(seal.elapsed_ms);
+    seal.coarse.is_some() && mark.round > seal.round && age_ms > (LONGEST_REPLAY / MS) as u64
 }
 
 impl Children {

@@ -103,6 +103,9 @@ impl Relay {
         if !place.is_on_edge(peer, parcel.edge) || !in_range {
             return Ok(());
         }
+        if cx.settings().is_coarse() {
+            return Err(Rejection::Forbidden("a sum that travels outward on the coarse stream"));
+        }
         parcels::check_names(chain, peer, &parcel)?;
         let sum = parcels::unpack(chain, &parcel)?;
         self.sums.tally_from_parent(round, &sum.vector);
@@ -161,6 +164,9 @@ impl Relay {
         due: impl Fn(Round) -> bool,
         worthwhile: impl Fn(Outward) -> bool,
     ) {
+        if cx.settings().is_coarse() {
+            return;
+        }
         for (round, open) in self.sums.iter_mut().filter(|(round, _)| due(*round)) {
             let mut coding = SharedCoding::default();
             for (id, child) in self.children.iter() {

@@ -14,7 +14,12 @@ const LONGEST: f32 = 1e15;
 /// Slows a step from `params` until every station will find it within the norm bound.
 pub(crate) fn bounded(step: Step, params: &Params, norm_bound: f32) -> Step {
     let step = if step.is_sane() { step } else { Step::default() };
-    params.limited(step, BOUND_LEEWAY * STEP_SHARE * norm_bound.min(LONGEST))
+    params.limited(step, longest_move(norm_bound))
+}
+
+/// The furthest that a leader lets one seal move the weights.
+pub(crate) fn longest_move(norm_bound: f32) -> f32 {
+    BOUND_LEEWAY * (STEP_SHARE * norm_bound.min(LONGEST))
 }
 
 pub(crate) fn check_step(seal: &Seal) -> Result<(), Rejection> {

@@ -20,10 +20,19 @@ pub struct Mark {
     pub round: Round,
     /// The digest of its state after that round.
     pub state: Digest,
+    /// On the coarse stream, the start of the digest of the optimiser's state, once that has taken a step.
+    pub optimiser: Option<[u8; 8]>,
     /// How far the optimiser's schedule had come at its last step.
     pub progress: Progress,
     /// Whether its last round left it as it was.
     pub at_rest: bool,
+}
+
+impl Mark {
+    /// Whether the optimiser's state after that round has this digest.
+    pub(crate) fn names_optimiser(&self, digest: Digest) -> bool {
+        self.optimiser.is_some_and(|start| digest.0.starts_with(&start))
+    }
 }
 
 /// The run's state as of some seal, without the weights.
@@ -66,6 +75,7 @@ impl Chain {
         let mark = |state: &Digest| Mark {
             round: Round(0),
             state: *state,
+            optimiser: None,
             progress: Progress::default(),
             at_rest: true,
         };
@@ -319,8 +329,9 @@ impl Chain {
         manifest.iter().for_each(|entry| metadata.ledger.record(seal.round, *entry));
         let mark = &mut metadata.marks[self.layout.fragment_of(seal.round).index()];
         let progress = seal.step.map_or(mark.progress, |step| step.progress);
-        *mark =
-            Mark { round: seal.round, state: seal.state, progress, at_rest: seal.step.is_none() };
+        let optimiser = seal.coarse.and_then(|coarse| coarse.optimiser?.0.first_chunk().copied());
+        let at_rest = seal.step.is_none() && seal.state == mark.state;
+        *mark = Mark { round: seal.round, state: seal.state, optimiser, progress, at_rest };
         for amendment in &seal.amendments {
             match amendment {
                 Amendment::RoundParams(round_params) => {

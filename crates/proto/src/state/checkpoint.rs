@@ -38,6 +38,8 @@ pub(crate) struct Checkpoints {
     held: Vec<(File, Round, Vec<Bytes>)>,
     in_flight: BTreeMap<Ticket, (File, Round)>,
     next_at: Micros,
+    /// The time between two saves of a fragment, if they may be rarer than usual.
+    pub rest: Micros,
 }
 
 /// The chain in the records of [`File::Metadata`], or as it was founded if there are none.
@@ -73,7 +75,7 @@ pub(crate) fn load_fragment(
     let Some((header, tensors)) = records.split_first() else { return Ok(None) };
     let decode = || {
         let Header { round, ancestor, digest } = postcard::from_bytes(header).ok()?;
-        let fragment = Fragment::from_tensors(round, tensors, layout.len(id))?;
+        let fragment = Fragment::from_tensors(round, tensors, layout, id)?;
         // A bit that flipped on its way to the disk is damage, and the fragment is fetched again.
         Some((fragment.digest == digest).then_some(Fragment { ancestor, ..fragment }))
     };
@@ -88,7 +90,7 @@ impl Checkpoints {
         let fragments = chain.layout().fragment_ids().map(File::Fragment);
         let files = fragments.zip(saved.iter().map(|round| (*round, due)));
         let files = files.chain([(File::Metadata, (Some(chain.round()), due))]).collect();
-        Checkpoints { files, held: Vec::new(), in_flight: BTreeMap::new(), next_at: due }
+        Checkpoints { files, held: Vec::new(), in_flight: BTreeMap::new(), next_at: due, rest: 0 }
     }
 
     /// Treats every file as never written, because what it holds may be of an earlier epoch.
@@ -103,7 +105,7 @@ impl Checkpoints {
     pub fn hurry(&mut self, now: Micros, round: Round, layout: &Layout) {
         for (file, (saved, due)) in &mut self.files {
             if covered(layout, *file, *saved) < Some(round) {
-                (*due, self.next_at) = (now, now);
+                (*due, self.next_at) = (Micros::MIN, now);
             }
         }
     }
@@ -152,7 +154,8 @@ impl Checkpoints {
                 || self.in_flight.values().any(|(writing, _)| *writing == file)
         };
         let wanted = self.files.iter().filter(|(file, (saved, due))| {
-            *due <= now
+            let rest = if **file == File::Metadata || saved.is_none() { 0 } else { self.rest };
+            due.saturating_add((rest - CHECKPOINT_INTERVAL).max(0)) <= now
                 && round_held(**file, chain, replica).is_some_and(|round| Some(round) != *saved)
                 && !is_writing(**file)
         });
@@ -194,7 +197,7 @@ fn contents(file: File, chain: &Chain, replica: &Replica) -> Result<Vec<Bytes>, 
         let fragment = replica.get(id).ok_or(Corruption::Fragment)?;
         let &Fragment { round, ancestor, digest, .. } = fragment;
         let header = encode(&Header { round, ancestor, digest }).into();
-        return Ok([vec![header], fragment.tensors()?].concat());
+        return Ok([vec![header], fragment.tensors(chain.layout(), id)?].concat());
     }
     Ok(vec![encode(&(chain.head().ok_or(Corruption::Metadata)?, chain.metadata())).into()])
 }

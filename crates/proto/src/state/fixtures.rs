@@ -86,6 +86,7 @@ pub fn chain_at(round: Round, stable: Round, edit: impl FnOnce(&mut Metadata)) -
         step: None,
         sum: Digest::default(),
         checksum: 0,
+        coarse: None,
         state: metadata.marks[0].state,
         metadata: Digest::of(&metadata),
         horizon: round,

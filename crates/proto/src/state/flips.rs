@@ -10,6 +10,8 @@ use crate::FragmentId;
 pub enum Flip {
     /// In a fragment's weights or optimiser state.
     Fragment(FragmentId),
+    /// In the optimiser's state that a member keeps on the coarse stream.
+    Optimiser(FragmentId),
     /// In the ledger.
     Ledger,
     /// In the ledger as a leader's proposals will leave it.

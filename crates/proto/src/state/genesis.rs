@@ -1,8 +1,12 @@
 //! What is fixed when a run is founded.
 
+use std::str::FromStr;
+
 use relaywood_optim::{Conditions, Optimizer, Params, Recipe};
 use serde::{Deserialize, Serialize};
 
+use crate::config::{LONGEST_FULL_SWEEP_S, NOMINAL_BITS};
+use crate::wire::ids::seconds;
 use crate::{Digest, Layout, Micros, PublicKey, Roster, Sponsors, StationId};
 
 /// When a station passes on sums that are not sealed yet.
@@ -17,6 +21,38 @@ pub enum Relaying {
     Prompt,
     /// One parcel per edge per round: inward when the round closes here, outward with the seal.
     Once,
+}
+
+/// What travels outward with a seal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Stream {
+    /// The round's sum. Every station keeps the optimiser's state, and takes the step itself.
+    Full,
+    /// The change to weights that are rounded to a lattice, at about a bit each. Only the council keeps
+    /// the optimiser's state.
+    Coarse,
+}
+
+impl Stream {
+    /// The full stream, unless the slowest link or the arithmetic would make its sweeps long.
+    pub fn choose(layout: &Layout, slowest_mbit: f32) -> Stream {
+        let for_links = layout.parameters as f32 * NOMINAL_BITS / (slowest_mbit * 1e6);
+        let for_work = seconds(layout.work_time() / 2) * layout.fragments as f32;
+        if for_links.max(for_work) > LONGEST_FULL_SWEEP_S { Stream::Coarse } else { Stream::Full }
+    }
+}
+
+impl FromStr for Stream {
+    type Err = &'static str;
+
+    fn from_str(name: &str) -> Result<Stream, Self::Err> {
+        match name {
+            "full" => Ok(Stream::Full),
+            "coarse" => Ok(Stream::Coarse),
+            _ => Err("the stream is either 'full' or 'coarse'"),
+        }
+    }
 }
 
 /// The plan of a synchronous run. It exists to be raced against.
@@ -71,6 +107,8 @@ pub struct Settings {
     pub min_diameter: u32,
     /// When unsealed sums are passed on.
     pub relaying: Relaying,
+    /// What travels outward with a seal.
+    pub stream: Stream,
     /// If set, every step waits for every live station.
     pub lockstep: Option<Lockstep>,
     /// Whether a station whose heavy updates never let up is quarantined. A loss that has no minimum
@@ -88,10 +126,16 @@ impl Settings {
         self.layout.busy_time() * Micros::from(rounds)
     }
 
+    /// Whether seals carry changes to rounded weights, and not sums.
+    pub fn is_coarse(&self) -> bool {
+        self.stream == Stream::Coarse
+    }
+
     /// Each fragment's state in a model that starts at `weights`.
     pub fn first_params(&self, weights: &[f32]) -> impl Iterator<Item = Params> {
         let first = |fragment| Params::new(weights, self.layout.strips(fragment), &self.optimizer);
-        self.layout.fragment_ids().map(first)
+        let shared = |params: Params| if self.is_coarse() { params.rounded() } else { params };
+        self.layout.fragment_ids().map(first).map(shared)
     }
 
     /// The defaults for a model that starts at `weights`. See [`Layout::new`] for the `shapes`.
@@ -104,9 +148,11 @@ impl Settings {
     ) -> Settings {
         let slowest_mbit = roster.iter().map(|(_, s)| s.link_mbit).fold(f32::INFINITY, f32::min);
         let norm = weights.iter().map(|w| f64::from(*w).powi(2)).sum::<f64>().sqrt() as f32;
+        let layout = Layout::choose(shapes, slowest_mbit);
         Settings {
             model: String::new(),
-            layout: Layout::choose(shapes, slowest_mbit),
+            stream: Stream::choose(&layout, slowest_mbit),
+            layout,
             optimizer: optimizer.into(),
             planned_s,
             // A sealed step gets half of this: far more than an honest round needs, and far less

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use relaywood_optim::{Strip, deal};
+use relaywood_optim::{Strip, change_len, deal};
 use serde::{Deserialize, Serialize};
 
 use crate::config::{
@@ -111,6 +111,11 @@ impl Layout {
     /// The number of parameters in a fragment.
     pub fn len(&self, fragment: FragmentId) -> usize {
         self.blocks(fragment).map(|block| block.len()).sum()
+    }
+
+    /// The length of a change to a fragment on the coarse stream.
+    pub fn change_len(&self, fragment: FragmentId) -> usize {
+        change_len(self.len(fragment), self.strips(fragment).len())
     }
 
     /// Copies a fragment's part of `model` into `out`, replacing what was there.

@@ -19,11 +19,14 @@ pub(crate) enum Route {
     Raft,
 }
 
-/// A seal and its sum, as the council's log holds them.
+/// A seal and its vectors, as the logs hold them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Proposal {
     pub seal: Arc<Seal>,
-    pub sum: Packed,
+    /// What goes outward with the seal: the sum, or on the coarse stream the change.
+    pub outward: Packed,
+    /// The sum on the coarse stream. Only the council's log has it.
+    pub for_keepers: Option<Packed>,
 }
 
 impl Proposal {
@@ -51,6 +54,7 @@ pub(crate) struct Replay<'a> {
     pub keys: &'a dyn Keys,
     /// The chain's next seal, or an older one that a fragment awaits.
     pub seal: &'a Arc<Seal>,
+    /// The seal's outward vector.
     pub sum: Option<&'a Vector>,
     /// The fragment, if it awaits this seal.
     pub before: Option<&'a Fragment>,
@@ -101,7 +105,7 @@ impl Replay<'_> {
             false => chain.check_signature(seal, keys).map(|_| None),
         };
         let manifest = manifest.map_err(Failure::Unproven)?;
-        if sum.is_some_and(|sum| sum.digest() != seal.sum) {
+        if sum.is_some_and(|sum| sum.digest() != seal.outward()) {
             return Err(Failure::Unproven(Rejection::Mismatch("the seal's digest of the sum")));
         }
         let next = manifest.map(|manifest| Ok((chain.followed_by(seal, &manifest)?, manifest)));
@@ -114,16 +118,22 @@ impl Replay<'_> {
 }
 
 /// A leader's check of its own proposal, which was worked out from `tip` and `before`. It gives the
-/// chain that follows.
+/// chain that follows. On the coarse stream, `check_change` is given the seal and the sum.
 pub(crate) fn audit(
     bytes: &[u8],
     (tip, before): (&Chain, &Fragment),
     replica: &Replica,
     keys: &dyn Keys,
+    check_change: impl FnOnce(&Seal, &Vector) -> Result<(), Corruption>,
 ) -> Result<Chain, Corruption> {
-    let Proposal { seal, sum } = Proposal::decode(bytes).ok_or(Corruption::Proposal)?;
-    let sum = sum.unpack(before.params.weights().len()).ok();
-    let sum = sum.filter(|sum| sum.checksum() == seal.checksum).ok_or(Corruption::Sum)?;
+    let Proposal { seal, outward, for_keepers } =
+        Proposal::decode(bytes).ok_or(Corruption::Proposal)?;
+    let sum = for_keepers.as_ref().unwrap_or(&outward).unpack(before.params.weights().len()).ok();
+    let mut sum = sum.filter(|sum| sum.checksum() == seal.checksum).ok_or(Corruption::Sum)?;
+    if for_keepers.is_some() {
+        check_change(&seal, &sum)?;
+        sum = outward.unpack(seal.outward_len(tip.layout())).map_err(|_| Corruption::Proposal)?;
+    }
     let (seal, sum, before) = (&seal, Some(&sum), Some(before));
     let replay = Replay { chain: tip, replica, keys, seal, sum, before, after: None };
     let replayed = replay.attempt();

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use relaywood_optim::Params;
 
-use crate::config::{RECENT_BYTES, RECENT_SWEEPS};
+use crate::config::{RECENT_BYTES, RECENT_CHANGE_BYTES_PER_VALUE, RECENT_SWEEPS};
 use crate::state::bound;
 use crate::state::flips::flipped_params;
 use crate::{
@@ -33,11 +33,24 @@ impl Fragment {
         Fragment { round, digest, params: Arc::new(params), ancestor: (0, Round(0)) }
     }
 
-    pub fn from_tensors(round: Round, tensors: &[Bytes], len: usize) -> Option<Fragment> {
+    /// Reverses [`tensors`](Self::tensors).
+    pub fn from_tensors(
+        round: Round,
+        tensors: &[Bytes],
+        layout: &Layout,
+        id: FragmentId,
+    ) -> Option<Fragment> {
+        let len = layout.len(id);
         let floats = |bytes: &Bytes| {
             bytes.len().is_multiple_of(4).then(|| bytemuck::pod_collect_to_vec(bytes))
         };
-        let params = Params::from_tensors(tensors.iter().map(floats).collect::<Option<_>>()?)?;
+        let params = match tensors {
+            [points, description] => {
+                let points = Packed(points.clone()).unpack(layout.change_len(id)).ok()?;
+                Params::from_points(&points.0, floats(description)?, len)?
+            }
+            _ => Params::from_tensors(tensors.iter().map(floats).collect::<Option<_>>()?)?,
+        };
         (params.weights().len() == len).then(|| Fragment::new(round, params))
     }
 
@@ -48,15 +61,24 @@ impl Fragment {
     }
 
     /// A copy for the disk or for a neighbour. It is verified once it has been made.
-    pub fn tensors(&self) -> Result<Vec<Bytes>, Corruption> {
+    /// Rounded weights are coded, as the integers that they are, if that is shorter.
+    pub fn tensors(&self, layout: &Layout, id: FragmentId) -> Result<Vec<Bytes>, Corruption> {
         let bytes = |tensor: &[f32]| Bytes::copy_from_slice(bytemuck::cast_slice(tensor));
-        let tensors: Vec<_> = self.params.tensors().into_iter().map(bytes).collect();
-        let is_intact = Digest::of_parts(tensors.iter().map(|bytes| &bytes[..])) == self.digest;
+        let points = self.params.is_rounded().then(|| self.params.points());
+        let coded = points.map(|(points, strips)| vec![Vector(points).pack().0, bytes(strips)]);
+        let coded = coded.filter(|coded| coded[0].len() < size_of_val(self.params.weights()));
+        let tensors: Vec<_> =
+            coded.unwrap_or_else(|| self.params.tensors().into_iter().map(bytes).collect());
+        let digest = match tensors.len() {
+            2 => Fragment::from_tensors(self.round, &tensors, layout, id).map(|copy| copy.digest),
+            _ => Some(Digest::of_parts(tensors.iter().map(|bytes| &bytes[..]))),
+        };
+        let is_intact = digest == Some(self.digest);
         if is_intact { Ok(tensors) } else { Err(Corruption::Fragment) }
     }
 }
 
-/// A seal with its whole sum, which is coded only if somebody asks for it.
+/// A seal with its whole outward vector, which is coded only if somebody asks for it.
 pub(crate) struct Sealed {
     pub seal: Arc<Seal>,
     plain: Option<Arc<Vector>>,
@@ -197,8 +219,13 @@ impl Replica {
 
     /// The state after `seal`'s step, whatever the seal's digests say. A state at rest is hashed again
     /// too, so that every fragment is checked in every sweep.
-    pub fn stepped(&self, before: &Fragment, seal: &Seal, sum: &Vector) -> Fragment {
-        let stepped = seal.step.map(|step| before.params.stepped(&step, &sum.0, seal.unit()));
+    /// A change that makes no sense leaves the state as it was.
+    pub fn stepped(&self, before: &Fragment, seal: &Seal, outward: &Vector) -> Fragment {
+        let stepped = match before.params.is_rounded() {
+            true if seal.step.is_none() && outward.0.iter().all(|value| *value == 0) => None,
+            true => before.params.changed(&outward.0, 1),
+            false => seal.step.map(|step| before.params.stepped(&step, &outward.0, seal.unit())),
+        };
         let mut params = stepped.map_or_else(|| before.params.clone(), Arc::new);
         if let (count @ 1.., bit) = self.glitch.get() {
             self.glitch.set((count - 1, bit));
@@ -217,6 +244,9 @@ impl Replica {
         after: Option<&Fragment>,
     ) -> Result<(Fragment, f32), Rejection> {
         bound::check_step(seal)?;
+        if seal.coarse.is_some() != before.params.is_rounded() {
+            return Err(Rejection::Malformed("a seal of the other stream"));
+        }
         let after = after.cloned().unwrap_or_else(|| self.stepped(before, seal, sum));
         if after.digest != seal.state {
             return Err(Rejection::Mismatch("the seal's digest of the state"));
@@ -263,6 +293,7 @@ impl Replica {
         let state = self.get(self.layout.fragment_of(sealed.seal.round));
         let tensors = state.map(|state| state.params.tensors()).unwrap_or_default();
         let snapshot_bytes: usize = tensors.into_iter().map(size_of_val).sum();
+        let each = if sealed.seal.coarse.is_some() { RECENT_CHANGE_BYTES_PER_VALUE } else { 1 };
         self.recent_bytes += sealed.bytes;
         self.recent.push_back(sealed);
         let most = RECENT_SWEEPS * self.layout.fragments as usize;
@@ -271,10 +302,35 @@ impl Replica {
         while self.recent.len() > 1
             && self.recent_bytes > least_bytes
             && (self.recent.len() > most
-                || self.recent_bytes > RECENT_BYTES.max(self.layout.parameters))
+                || self.recent_bytes > RECENT_BYTES.max(each * self.layout.parameters))
         {
             self.recent_bytes -= self.recent.pop_front().map_or(0, |oldest| oldest.bytes);
         }
+    }
+
+    /// The seals that a rounded fragment has had since its round `since`, if they are all remembered.
+    pub fn recall_since(&self, id: FragmentId, since: Round) -> Option<Vec<&Sealed>> {
+        let ours = self.get(id).filter(|ours| ours.params.is_rounded() && ours.round > since)?;
+        let rounds = self.layout.next_round(id, since).0..=ours.round.0;
+        rounds.step_by(self.layout.fragments as usize).map(|at| self.recall(Round(at))).collect()
+    }
+
+    /// The one change that does to a rounded fragment what these, its last seals, did.
+    pub fn merge(&self, id: FragmentId, missed: &[&Sealed]) -> Result<Packed, Corruption> {
+        if let [only] = missed {
+            return Ok(only.packed());
+        }
+        let fragment = self.get(id).ok_or(Corruption::Fragment)?;
+        let mut intact = 0;
+        let changes = missed.iter().filter_map(|sealed| {
+            let change = sealed.packed().unpack(self.layout.change_len(id)).ok();
+            let change = change.filter(|change| change.digest() == sealed.seal.outward())?;
+            intact += 1;
+            Some(change.0)
+        });
+        let merged = Vector(fragment.params.merge(changes)).pack();
+        fragment.verify()?;
+        if intact == missed.len() { Ok(merged) } else { Err(Corruption::Sum) }
     }
 
     pub fn recall(&self, round: Round) -> Option<&Sealed> {

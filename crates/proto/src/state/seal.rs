@@ -4,7 +4,8 @@ use relaywood_optim::Step;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AdminCommand, Certificate, Digest, PackedManifest, Round, RoundParams, Signature, StationId,
+    AdminCommand, Certificate, Digest, Layout, PackedManifest, Round, RoundParams, Signature,
+    StationId,
 };
 
 /// A council that has had no leader since a restart raises its term to a multiple of this. It is more
@@ -48,6 +49,17 @@ pub enum Amendment {
     },
 }
 
+/// What a seal says besides on the coarse stream.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Coarse {
+    /// The digest of the change to the rounded weights, which goes outward in place of the sum.
+    pub change: Digest,
+    /// The digest of the optimiser's state after this round. There is none until it has taken a step.
+    pub optimiser: Option<Digest>,
+    /// Whether the leader had no such state, so that the optimiser starts at rest from the rounded weights.
+    pub restarted: bool,
+}
+
 /// What the council decided for one round.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Seal {
@@ -67,6 +79,8 @@ pub struct Seal {
     pub sum: Digest,
     /// The linear checksum of the sum, for comparison with what the origins recorded.
     pub checksum: u32,
+    /// On the coarse stream, what came of the sum.
+    pub coarse: Option<Coarse>,
     /// The digest of the fragment's state after this round.
     pub state: Digest,
     /// The digest of the [`Metadata`](crate::Metadata) after this round.
@@ -99,6 +113,17 @@ impl Seal {
     /// stations how far the run has come. Raft keeps the seals of one ballot in one history.
     pub(crate) fn ballot(&self) -> u64 {
         self.term / TERM_LEAP
+    }
+
+    /// The digest of the vector that goes outward with the seal: the sum, or the change.
+    pub fn outward(&self) -> Digest {
+        self.coarse.map_or(self.sum, |coarse| coarse.change)
+    }
+
+    /// The length of that vector.
+    pub fn outward_len(&self, layout: &Layout) -> usize {
+        let id = layout.fragment_of(self.round);
+        if self.coarse.is_some() { layout.change_len(id) } else { layout.len(id) }
     }
 
     /// Training time so far, in seconds.

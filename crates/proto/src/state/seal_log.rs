@@ -110,8 +110,12 @@ impl SealLog {
 
     /// The newest round as of which the disk holds the whole model, given what the checkpoints cover.
     pub fn durable_round(&self, checkpointed: Option<Round>) -> Option<Round> {
-        let joins = |round: Round| self.added.is_some_and(|(first, _)| first <= round + 1);
-        checkpointed.map(|round| if joins(round) { round.max(self.synced) } else { round })
+        checkpointed.map(|round| if self.joins(round) { round.max(self.synced) } else { round })
+    }
+
+    /// Whether the latest seals go on from checkpoints that cover `round`.
+    pub fn joins(&self, round: Round) -> bool {
+        self.added.is_some_and(|(first, _)| first <= round + 1)
     }
 
     /// Empties the log, because its seals have been abandoned. It starts again with new checkpoints.

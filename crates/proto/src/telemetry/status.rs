@@ -40,6 +40,9 @@ pub struct Status {
     pub voting: bool,
     /// Whether every fragment is current.
     pub whole: bool,
+    /// On the coarse stream, the fragments for which this member has yet to fetch the optimiser's state.
+    #[serde(default)]
+    pub missing_optimisers: u32,
     /// Its own updates that have had no verdict yet.
     pub waiting: u32,
     /// Its own updates whose verdicts are not final, because their seals are not stable yet.
@@ -94,6 +97,7 @@ impl Status {
             member: consensus.seat().is_some(),
             voting: consensus.seat().is_some_and(Council::is_voting),
             whole: follower.is_whole(),
+            missing_optimisers: consensus.missing_optimisers(chain) as u32,
             waiting: origin.waiting() as u32,
             unstable: origin.unstable() as u32,
             at_rest: chain.metadata().marks.iter().all(|mark| mark.at_rest),

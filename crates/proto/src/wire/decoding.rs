@@ -46,9 +46,19 @@ impl Decoder {
         let kind = postcard::from_bytes(bytes).map_err(|_| NOT_A_MESSAGE)?;
         let is_misdirected = match self.link {
             Link::In(_) => {
-                matches!(kind, Kind::Heartbeat | Kind::Sealed | Kind::Metadata | Kind::Snapshot)
+                matches!(
+                    kind,
+                    Kind::Heartbeat
+                        | Kind::Sealed
+                        | Kind::Metadata
+                        | Kind::Snapshot
+                        | Kind::Merged
+                        | Kind::Optimiser
+                )
             }
-            Link::Out(_) => matches!(kind, Kind::Ping | Kind::Attach | Kind::Want),
+            Link::Out(_) => {
+                matches!(kind, Kind::Ping | Kind::Attach | Kind::Want | Kind::WantOptimiser)
+            }
         };
         if is_misdirected {
             return Err(Rejection::Forbidden("a message that does not go in that direction"));

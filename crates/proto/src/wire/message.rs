@@ -83,7 +83,7 @@ pub enum Message {
         edge: EdgeId,
         /// The fragment.
         fragment: FragmentId,
-        /// Its weights and optimiser state, as little-endian floats.
+        /// Its weights and optimiser state as little-endian floats, or its rounded weights coded.
         tensors: Vec<Bytes>,
     },
     /// From a child in a synchronous run: its branch has nothing more for this round.
@@ -104,6 +104,30 @@ pub enum Message {
     Telemetry(TelemetryMessage),
     /// From a child whose parent's seals do not follow its own. The answer is a `Correction`.
     WantMetadata,
+    /// From a parent on the coarse stream: the changes that a fragment has missed, as one.
+    Merged {
+        /// The edge.
+        edge: EdgeId,
+        /// The parent's clock, from which the child learns how fast its link is.
+        sent_at: Micros,
+        /// The fragment.
+        fragment: FragmentId,
+        /// The round that the child's copy had reached.
+        since: Round,
+        /// What takes it from there to the seals sent before this message.
+        change: Packed,
+    },
+    /// From a member of the council, on the coarse stream: it lacks the optimiser's state for a fragment.
+    WantOptimiser(FragmentId),
+    /// The answer.
+    Optimiser {
+        /// The fragment.
+        fragment: FragmentId,
+        /// The round that the state is as of.
+        round: Round,
+        /// The state, as little-endian floats. There is none if the sender lacks it too, or is busy.
+        tensors: Vec<Bytes>,
+    },
 }
 
 /// A round, a manifest and one summed vector.
@@ -129,7 +153,7 @@ pub struct Parcel {
 /// What turns an edge's tally into the sealed sum.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Remainder {
-    /// The whole sum. The tally is not used.
+    /// The whole sum, or the change on the coarse stream. The tally is not used.
     Whole(Packed),
     /// The sealed sum minus every parcel sent outward, and minus the first few sent inward.
     Beyond {
@@ -251,6 +275,7 @@ impl Message {
             Message::Ping(_) | Message::Heartbeat(_) | Message::Attach { .. } => Lane::Control,
             Message::Want { .. }
             | Message::WantMetadata
+            | Message::WantOptimiser(_)
             | Message::Epoch(_)
             | Message::Telemetry(_) => Lane::Control,
             Message::Council(message) if !message.is_bulk() => Lane::Control,
@@ -274,11 +299,14 @@ impl Message {
                     && heartbeat.horizon.is_none_or(|(_, age)| age >= 0 && time(age))
                     && heartbeat.schedule.is_none_or(|s| time(s.at) && s.is_sane())
             }
+            Message::Want { have: Some(round), .. } | Message::Optimiser { round, .. } => {
+                round.0 < MAX_NUMBER
+            }
             Message::Telemetry(telemetry) => telemetry.is_sane(),
             Message::Council(message) => message.sent_at().is_none_or(time),
-            Message::Parcel(Parcel { sent_at, .. }) | Message::Sealed { sent_at, .. } => {
-                time(*sent_at)
-            }
+            Message::Parcel(Parcel { sent_at, .. })
+            | Message::Sealed { sent_at, .. }
+            | Message::Merged { sent_at, .. } => time(*sent_at),
             _ => true,
         }
     }

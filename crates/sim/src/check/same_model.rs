@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use relaywood_optim::Params;
 use relaywood_proto::{
-    Amendment, Change, Digest, Event, FragmentId, Message, Node, Parcel, Round, RoundParams,
-    StationId, Trust, Update, Vector, Verdict,
+    Amendment, Change, Coarse, Digest, Event, FragmentId, Message, Node, Parcel, Round,
+    RoundParams, Seal, StationId, Trust, Update, Vector, Verdict,
 };
 
 use super::{Checked, Checker, Violation, require};
@@ -21,6 +21,9 @@ pub struct SameModel {
     first: Vec<Digest>,
     /// The state after each round, replayed from what the origins accepted, by its digest.
     replay: BTreeMap<Digest, Params>,
+    /// The same for the optimiser's state, on the coarse stream.
+    optimisers: BTreeMap<Digest, Params>,
+    norm_bound: f32,
     /// The round that each station has said it is at.
     reached: Vec<Round>,
     /// The round at which each station's whole model was last found right.
@@ -38,6 +41,8 @@ impl SameModel {
             removal_commanded: false,
             first: firsts.iter().map(Digest::of_params).collect(),
             replay: firsts.into_iter().map(|params| (Digest::of_params(&params), params)).collect(),
+            optimisers: BTreeMap::new(),
+            norm_bound: scenario.settings.norm_bound,
             reached: vec![Round(0); stations],
             compared: vec![None; stations],
             lies: BTreeMap::new(),
@@ -72,13 +77,60 @@ impl SameModel {
         let unit = seal
             .round_params
             .map_or(0.0, |round_params| round_params.scale.quant_step / self.stations as f32);
-        let after = seal.step.map_or(before.clone(), |step| before.stepped(&step, &sum.0, unit));
+        require!(
+            seal.coarse.is_some() == before.is_rounded(),
+            "round {round} is of the wrong stream"
+        );
+        let step = |from: &Params| {
+            seal.step.map_or(from.clone(), |step| from.stepped(&step, &sum.0, unit))
+        };
+        let after = match seal.coarse {
+            Some(coarse) => self.follow_optimiser(record, (seal, coarse), &before.clone(), step)?,
+            None => step(before),
+        };
         require!(
             Digest::of_params(&after) == seal.state,
             "round {round}'s state is not the replay's"
         );
         self.replay.insert(seal.state, after);
         Ok(())
+    }
+
+    /// Takes a round's `step` with the council's optimiser, and gives the rounded weights that follow it.
+    fn follow_optimiser(
+        &mut self,
+        record: &Record,
+        (seal, coarse): (&Seal, Coarse),
+        weights: &Params,
+        step: impl Fn(&Params) -> Params,
+    ) -> Result<Params, Violation> {
+        let round = seal.round;
+        let last = record.sealed(Round(round.0.saturating_sub(record.layout.fragments.into())));
+        let kept = last.and_then(|last| last.seal.coarse?.optimiser);
+        // Only a new leader can lack the state. Terms begin again with each epoch.
+        let leader = |seal: &Seal| (seal.term, seal.signer);
+        let is_new = || {
+            last.is_some_and(|last| leader(&last.seal) != leader(seal))
+                || record.tally().refoundings > 0
+        };
+        let is_lawful = if coarse.restarted { kept.is_none() || is_new() } else { kept.is_some() };
+        require!(is_lawful, "round {round} is wrong to restart the optimiser, or not to");
+        let before = match kept.filter(|_| !coarse.restarted) {
+            Some(kept) => self.optimisers[&kept].clone(),
+            None => weights.restarted(),
+        };
+        let after = step(&before);
+        let digest = (seal.step.is_some() || !coarse.restarted).then(|| Digest::of_params(&after));
+        require!(digest == coarse.optimiser, "round {round}'s optimiser is not the replay's");
+
+        let closes = |one: &Sealed| one.seal.amendments.iter().any(is_close);
+        let is_final = record.undrained.is_some()
+            && record.seals[..round.0 as usize - 1].iter().rev().any(closes);
+        let limit = if is_final { 0.0 } else { 0.99 * 0.5 * self.norm_bound.min(1e15) };
+        let change = Vector(weights.change_towards((&before, &after), limit));
+        require!(change.digest() == coarse.change, "round {round}'s change is not the replay's");
+        self.optimisers.extend(digest.map(|digest| (digest, after)));
+        Ok(weights.changed(&change.0, 1).expect("the change has been tried"))
     }
 
     /// The digest of a fragment's state as of `round`.
@@ -113,6 +165,10 @@ impl SameModel {
             || format!("round {} holds no lawful parcel for the liar's entries", seal.round);
         sums.find(|sum| sum.digest() == seal.sum).ok_or_else(|| Violation::new(PROMISE, detail()))
     }
+}
+
+fn is_close(amendment: &Amendment) -> bool {
+    matches!(amendment, Amendment::Close { .. })
 }
 
 fn is_removal(amendment: &Amendment) -> bool {

@@ -89,6 +89,13 @@ fn applied(seal: &Applied) -> Value {
         "signer": seal.signer,
         "amendments": seal.amendments,
     });
+    if let Some(coarse) = seal.coarse {
+        fields["coarse"] = json!({
+            "change": coarse.change.to_string(),
+            "optimiser": coarse.optimiser.map(|digest| digest.to_string()),
+            "restarted": coarse.restarted,
+        });
+    }
     let mut verdicts = verdicts(&seal.manifest);
     for key in Verdict::NAMES {
         fields[key] = verdicts[key].take();

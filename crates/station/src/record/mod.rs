@@ -15,8 +15,8 @@ use std::path::{Path, PathBuf};
 
 use relaywood_optim::Step;
 use relaywood_proto::{
-    Amendment, Digest, Entry, FragmentId, Incarnation, Packed, PackedManifest, Rejection, Round,
-    RoundParams, StationId, UpdateId, Verdict, Weighting,
+    Amendment, Coarse, Digest, Entry, FragmentId, Incarnation, Packed, PackedManifest, Rejection,
+    Round, RoundParams, StationId, UpdateId, Verdict, Weighting,
 };
 use serde::{Deserialize, Serialize};
 
@@ -181,6 +181,8 @@ pub struct Applied<M = Vec<Entry>> {
     pub sum: Digest,
     /// The linear checksum of the sum.
     pub checksum: u32,
+    /// On the coarse stream, what came of the sum.
+    pub coarse: Option<Coarse>,
     /// The digest of the fragment's state afterwards.
     pub state: Digest,
     /// The digest of the seal, and so of every seal before it.
@@ -197,7 +199,7 @@ pub struct Applied<M = Vec<Entry>> {
     pub signer: StationId,
     /// Changes to the run's organisation.
     pub amendments: Vec<Amendment>,
-    /// The sum's size on the wire, if it came whole.
+    /// The size on the wire of the sum, or of the change on the coarse stream, if it came whole.
     pub sum_bytes: Option<u32>,
 }
 

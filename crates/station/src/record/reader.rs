@@ -169,6 +169,7 @@ impl FileReader {
             step: packed.step,
             sum: packed.sum,
             checksum: packed.checksum,
+            coarse: packed.coarse,
             state: packed.state,
             seal: packed.seal,
             term: packed.term,

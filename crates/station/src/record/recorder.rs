@@ -189,6 +189,7 @@ fn push_applied(
         step: seal.step,
         sum: seal.sum,
         checksum: seal.checksum,
+        coarse: seal.coarse,
         state: seal.state,
         seal: seal.digest(),
         term: seal.term,

@@ -104,6 +104,7 @@ fn applied(round: u64) -> Event {
         round_params: None,
         step: None,
         sum: Digest::default(),
+        coarse: None,
         checksum: 0,
         state: Digest::default(),
         metadata: Digest::default(),

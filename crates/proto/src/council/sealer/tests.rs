@@ -34,6 +34,7 @@ impl Leader {
             settings: &self.settings,
             keys: &PlainKeys,
             replica: &self.replica,
+            keeper: &Keeper::default(),
             report: &Report::default(),
             summary: &Summary { reach: 1, survey: Survey::default(), needs: Vec::new() },
             bottleneck_mbit: 1.0,

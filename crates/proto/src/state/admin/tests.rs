@@ -68,6 +68,7 @@ fn sealed_metadata(metadata: Metadata, signer: u8) -> SealedMetadata {
         step: None,
         sum: Digest::default(),
         checksum: 0,
+        coarse: None,
         state: Digest::default(),
         metadata: Digest::of(&metadata),
         horizon: Round(9),

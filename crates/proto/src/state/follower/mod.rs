@@ -1,13 +1,14 @@
 //! The follower: it applies seals to the metadata and the model, one by one, and fetches what it lacks.
 //!
-//! Nothing else changes the chain. `history` has the ways to move it other than by the next seal.
+//! Nothing else changes the chain. `history` has the ways to move it other than by the next seal, and
+//! `fetching` those to move a fragment.
 
+mod fetching;
 mod history;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use bytes::Bytes;
 use relaywood_optim::Params;
 
 use self::history::Divergence;
@@ -44,7 +45,7 @@ pub(crate) enum Change {
 pub(crate) struct Applied {
     pub seal: Arc<Seal>,
     pub manifest: Arc<[Entry]>,
-    /// The round's sum, unless the parent knew that we have no use for it.
+    /// The round's sum, or its change on the coarse stream, unless the parent has withheld it.
     pub sum: Option<Whole>,
 }
 
@@ -59,7 +60,7 @@ impl Applied {
     }
 }
 
-/// A round's whole sum, with its coded form if it came that way.
+/// A round's whole outward vector, with its coded form if it came that way.
 pub(crate) struct Whole {
     pub vector: Arc<Vector>,
     pub packed: Option<Packed>,
@@ -199,9 +200,9 @@ impl Follower {
             return Ok(None);
         }
         let sum = match remainder {
-            Remainder::Whole(packed) => Some(self.unpack(round, packed)?),
-            Remainder::Beyond { inward, rest } if round == next => {
-                let rest = Arc::unwrap_or_clone(self.unpack(round, rest)?.vector);
+            Remainder::Whole(packed) => Some(self.unpack(&seal, packed)?),
+            Remainder::Beyond { inward, rest } if round == next && seal.coarse.is_none() => {
+                let rest = Arc::unwrap_or_clone(self.unpack(&seal, rest)?.vector);
                 let vector =
                     complete(inward, rest).ok_or(Rejection::Mismatch("the edge's tally"))?;
                 Some(Whole { vector: vector.into(), packed: None, after: None })
@@ -215,18 +216,17 @@ impl Follower {
     pub fn handle_committed(
         &mut self,
         cx: &mut Context,
-        round: Round,
         proposal: &[u8],
         outcome: impl FnOnce(&Seal) -> Option<(Fragment, Arc<Vector>)>,
     ) -> Option<Change> {
         let proposal = Proposal::decode(proposal).ok_or(Corruption::Proposal);
-        let Proposal { seal, sum } = cx.effects.require(proposal)?;
+        let Proposal { seal, outward: sum, .. } = cx.effects.require(proposal)?;
         if self.note_divergence(cx, &seal) {
             return None;
         }
         let sum = match (seal.signer == cx.me).then(|| outcome(&seal)).flatten() {
             Some((after, vector)) => Ok(Whole { vector, packed: Some(sum), after: Some(after) }),
-            None => self.unpack(round, sum),
+            None => self.unpack(&seal, sum),
         };
         let change = sum.and_then(|sum| self.apply(cx, seal, Some(sum), Route::Raft));
         change.inspect_err(|reason| cx.effects.reject(cx.me, *reason)).ok()?
@@ -237,13 +237,13 @@ impl Follower {
     pub fn replay_logged(
         &mut self,
         cx: &mut Context,
-        Proposal { seal, sum }: Proposal,
+        Proposal { seal, outward, .. }: Proposal,
     ) -> Option<Change> {
         let is_missed = seal.round <= self.chain.round() && self.replica.awaits(seal.round);
         if !is_missed && seal.previous != self.chain.head_digest() {
             return None;
         }
-        let sum = self.unpack(seal.round, sum).ok()?;
+        let sum = self.unpack(&seal, outward).ok()?;
         self.apply(cx, seal, Some(sum), Route::Tree).ok()?
     }
 
@@ -252,9 +252,8 @@ impl Follower {
         self.storage.resume(self.is_whole().then(|| self.chain.round()));
     }
 
-    fn unpack(&self, round: Round, packed: Packed) -> Result<Whole, Rejection> {
-        let layout = self.chain.layout();
-        let vector = packed.unpack(layout.len(layout.fragment_of(round)))?.into();
+    fn unpack(&self, seal: &Seal, packed: Packed) -> Result<Whole, Rejection> {
+        let vector = packed.unpack(seal.outward_len(self.chain.layout()))?.into();
         Ok(Whole { vector, packed: Some(packed), after: None })
     }
 
@@ -336,31 +335,10 @@ impl Follower {
     /// Keeps the newest seal with its sum: on the disk, and for stations that are behind.
     pub fn keep(&mut self, sealed: Sealed) {
         if self.is_whole() {
-            self.storage.log(&Proposal { seal: sealed.seal.clone(), sum: sealed.packed() });
+            let (seal, outward) = (sealed.seal.clone(), sealed.packed());
+            self.storage.log(&Proposal { seal, outward, for_keepers: None });
         }
         self.replica.remember(sealed);
-    }
-
-    /// The parent has sent a fragment's state.
-    pub fn handle_snapshot(
-        &mut self,
-        cx: &mut Context,
-        id: FragmentId,
-        tensors: &[Bytes],
-    ) -> Result<(), Rejection> {
-        let mark = self.chain.metadata().marks.get(id.index());
-        let mark = mark.ok_or(Rejection::Malformed("a snapshot of no fragment"))?;
-        if self.fragment(id).is_none() {
-            let fragment = Fragment::from_tensors(mark.round, tensors, self.chain.layout().len(id));
-            let fragment = fragment.filter(|fragment| fragment.digest == mark.state);
-            let fragment =
-                fragment.ok_or(Rejection::Mismatch("the metadata' digest of the state"))?;
-            cx.effects.require(self.replica.replaced(id).map_or(Ok(()), Fragment::verify));
-            self.replica.check_snapshot(id, &fragment, self.epoch())?;
-            self.set_fragment(id, fragment);
-            self.progress_at = cx.now;
-        }
-        Ok(())
     }
 
     /// Has the checkpoints cover `round` as soon as they can.

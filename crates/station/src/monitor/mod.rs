@@ -8,6 +8,7 @@ mod health;
 mod hosts;
 mod log;
 mod metrics;
+mod outlet;
 mod overview;
 mod refusals;
 mod server;
@@ -23,10 +24,12 @@ use parking_lot::Mutex;
 use relaywood_proto::{Event, Genesis, Incarnation, MS, Micros, SECOND, StationId};
 use tokio::sync::oneshot;
 
+use self::health::Stability;
 use self::hosts::Hosts;
 pub(crate) use self::log::Logger;
 pub use self::log::{LevelFilter, log_to_stderr};
 use self::metrics::Meters;
+pub use self::outlet::{Outlet, STDERR, STDOUT};
 pub use self::overview::{Overview, Refusals, Repairs, Row, Spread, Summary, Verdicts};
 use self::refusals::RecentRefusals;
 use crate::shared::Shared;
@@ -60,6 +63,7 @@ struct Sources {
     hosts: Hosts,
     meters: Meters,
     refusals: Mutex<RecentRefusals>,
+    stability: Mutex<Stability>,
     latest_overview: Mutex<Option<(Instant, Bytes)>>,
 }
 
@@ -69,6 +73,7 @@ impl Sources {
         self.meters.note(now, event);
         if let Event::Applied { seal, manifest, .. } = event {
             self.refusals.lock().note(now, seal, manifest);
+            self.stability.lock().note(now, seal);
         }
     }
 }
@@ -95,6 +100,7 @@ impl Monitor {
             hosts: Hosts::new(config, me),
             meters: Meters::new(config.genesis.settings.layout.fragments),
             refusals: Mutex::default(),
+            stability: Mutex::default(),
             latest_overview: Mutex::default(),
         });
         let (mut observer, ours) = (config.observer.take(), sources.clone());

@@ -20,27 +20,39 @@ pub struct Founding {
     pub stations: Vec<Station>,
     /// A safetensors file of the model's first weights.
     pub weights: PathBuf,
-    /// The rate that suits synchronous SGD with momentum 0.9, unless the file gives a rate.
-    pub sgd_rate: Option<f32>,
+    /// A rate in place of the file's, for the file's optimiser. SGD's, which a file that names no
+    /// optimiser gets, is for a momentum of 0.9.
+    pub rate: Option<f32>,
     /// How long training is meant to take.
     pub planned_s: f32,
 }
 
 impl Operator {
+    /// Fails if a run has been founded in this folder.
+    pub fn check_unused(path: &Path) -> Result<()> {
+        if Invitation::is_in(&path.join("invitation")) {
+            let problem = "a run has been founded here: start its stations to resume it, or use another folder";
+            return Err(Error::bad_file(path, problem));
+        }
+        Ok(())
+    }
+
     /// Founds a run. `adjust` may change the settings that were derived for it.
     pub fn found(
         path: &Path,
         founding: Founding,
         adjust: impl FnOnce(&mut Settings),
     ) -> Result<Operator> {
+        Operator::check_unused(path)?;
         let folder = path.join("invitation");
-        if Invitation::is_in(&folder) {
-            return Err(Error::bad_file(path, "a run has been founded here: use another folder"));
-        }
-        let Founding { name, stations, weights: start, sgd_rate, planned_s } = founding;
+        let Founding { name, stations, weights: start, rate, planned_s } = founding;
         let (architecture, weights) = Architecture::load(&start)?;
         let no_rate = || Error::bad_file(&start, "it names no learning rate: give one");
-        let rate = sgd_rate.map(Rate::Sgd).or(architecture.rate).ok_or_else(no_rate)?;
+        let kind = match architecture.rate {
+            Some(Rate::Adam(_)) => Rate::Adam,
+            Some(Rate::Sgd(_)) | None => Rate::Sgd,
+        };
+        let rate = rate.map(kind).or(architecture.rate).ok_or_else(no_rate)?;
         if ![rate.value(), planned_s].iter().all(|value| *value > 0.0 && value.is_finite()) {
             return Err(Error::Refused("the rate and the duration must be above zero".to_owned()));
         }

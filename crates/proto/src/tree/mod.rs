@@ -253,7 +253,7 @@ impl Tree {
             longest_wait: origin.wait(),
             // A relay needs its sums until it has let its children go.
             is_slow: self.congestion.is_slow() && relay.is_childless(),
-            ..guard.report(cx)
+            ..guard.report(cx, follower.chain())
         };
         relay.present_children(cx).for_each(|child| report.merge(&child.report));
         report

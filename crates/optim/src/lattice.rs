@@ -176,11 +176,15 @@ impl Params {
     }
 
     fn moved(&self, change: &[i32]) -> Option<Params> {
+        self.on_lattice(self.iterate.clone(), self.lattice.clone()).into_moved(change)
+    }
+
+    fn into_moved(mut self, change: &[i32]) -> Option<Params> {
         let len = self.iterate.len();
         (self.is_rounded() && change.len() == change_len(len, self.parts.len())).then_some(())?;
-        let (mut weights, mut lattice) = (self.iterate.clone(), self.lattice.clone());
+        let Params { iterate: weights, lattice, parts, .. } = &mut self;
         let headers: &[Header] = change[len..].as_chunks().0;
-        for ((part, [spacing, boost]), header) in self.parts.iter().zip(&mut lattice).zip(headers) {
+        for ((part, [spacing, boost]), header) in parts.iter().zip(lattice).zip(headers) {
             (*spacing, *boost) = (plus_bits(*spacing, header[0]), plus_bits(*boost, header[1]));
             let (weights, change) =
                 (&mut weights[part.values.clone()], &change[part.values.clone()]);
@@ -193,7 +197,7 @@ impl Params {
                     && points.iter().all(|furthest| *furthest <= FURTHEST_POINT);
             (fits && Preconditioner::is_sane_boost(*boost)).then_some(())?;
         }
-        Some(self.on_lattice(weights, lattice))
+        Some(self)
     }
 
     /// The one change that does what the last few `changes` did, which led to these rounded weights.
@@ -237,6 +241,6 @@ impl Params {
     /// The inverse of [`Self::points`] for a fragment of `len` weights, or `None` if they do not fit.
     pub fn from_points(points: &[i32], description: Vec<f32>, len: usize) -> Option<Params> {
         let lattice = vec![0.0; 2 * Part::all(&description, len)?.len()];
-        Params::from_tensors(vec![vec![0.0; len], lattice, description])?.moved(points)
+        Params::from_tensors(vec![vec![0.0; len], lattice, description])?.into_moved(points)
     }
 }

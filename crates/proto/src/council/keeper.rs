@@ -6,87 +6,21 @@
 //! from the rounded weights, by a seal that says so.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use relaywood_optim::Params;
 
 use super::Council;
+use super::optimiser::Optimiser;
 use super::sealer::Sealer;
 use crate::config::{MAX_BACKLOG, MAX_WINDOW};
 use crate::io::context::Context;
-use crate::state::bound::longest_move;
 use crate::state::flips::flipped_params;
 use crate::state::follower::Follower;
 use crate::state::replay::Proposal;
 use crate::state::replica::Fragment;
 use crate::timers::{KEEPER_PATIENCE, KEEPER_RETRY};
-use crate::{
-    Chain, Coarse, Corruption, Digest, FragmentId, Link, Message, Micros, Rejection, Round, Seal,
-    StationId, Vector,
-};
-
-/// The optimiser of one fragment, before a round.
-pub(crate) struct Optimiser {
-    pub params: Arc<Params>,
-    /// There is none if it starts from the rounded weights.
-    digest: Option<Digest>,
-}
-
-impl Optimiser {
-    /// The state that was `kept`, or else one at rest at the rounded `weights`.
-    pub fn new(kept: Option<&Fragment>, weights: &Params) -> Optimiser {
-        let params = kept.map_or_else(|| weights.restarted().into(), |kept| kept.params.clone());
-        Optimiser { params, digest: kept.map(|kept| kept.digest) }
-    }
-
-    pub fn is_restarted(&self) -> bool {
-        self.digest.is_none()
-    }
-
-    /// The state after a seal. There is none of an optimiser that has yet to take a step.
-    fn after(&self, seal: &Seal, sum: &Vector) -> Option<Fragment> {
-        let Some(step) = seal.step else {
-            let (digest, params) = (self.digest?, self.params.clone());
-            return Some(Fragment { round: seal.round, digest, params, ancestor: (0, Round(0)) });
-        };
-        Some(Fragment::new(seal.round, self.params.stepped_unseen(&step, &sum.0, seal.unit())))
-    }
-
-    /// Takes a seal's step. Gives what the seal must say, the next state, and the change that the rounded
-    /// `weights` follow it with. A `norm_bound` of zero leaves them as they are.
-    pub fn lead(
-        &self,
-        weights: &Params,
-        (seal, sum): (&Seal, &Vector),
-        norm_bound: f32,
-    ) -> (Coarse, Option<Fragment>, Vector) {
-        let after = self.after(seal, sum);
-        let way = (&*self.params, &**after.as_ref().map_or(&self.params, |after| &after.params));
-        let change = Vector(weights.change_towards(way, longest_move(norm_bound)));
-        let optimiser = after.as_ref().map(|after| after.digest);
-        let coarse = Coarse { change: change.digest(), optimiser, restarted: self.is_restarted() };
-        (coarse, after, change)
-    }
-
-    /// A leader's check of its own seal: it works the step out again, and then checks what it began with.
-    pub fn audit(
-        &self,
-        weights: &Params,
-        (seal, sum): (&Seal, &Vector),
-        norm_bound: f32,
-    ) -> Result<(), Corruption> {
-        let again = self.lead(weights, (seal, sum), norm_bound).0;
-        let is_intact = match self.digest {
-            Some(digest) => Digest::of_params(&self.params) == digest,
-            None => *self.params == weights.restarted(),
-        };
-        is_intact.then_some(()).ok_or(Corruption::Fragment)?;
-        (seal.coarse == Some(again) && seal.sum == sum.digest())
-            .then_some(())
-            .ok_or(Corruption::Arithmetic)
-    }
-}
+use crate::{Chain, FragmentId, Link, Message, Micros, Rejection, Round, StationId};
 
 /// A request that has not been answered.
 #[derive(Clone, Copy)]

@@ -15,7 +15,7 @@
 //! | `leading` | what only a leader does |
 //! | `handover` | when a leader makes way for another |
 //! | `seats` | who sits, and how a member is replaced |
-//! | `keeper` | the optimiser's state, on the coarse stream |
+//! | `keeper`, `optimiser` | the optimiser's state and its step, on the coarse stream |
 //! | `log`, `wire` | the log and the messages, in our own encoding |
 //! | `raft` | the library, which no other file names |
 //! | `sealer`, `period`, `table`, `participation` | on the leader: the next seal, from how the stations are doing |
@@ -27,6 +27,7 @@ mod keeper;
 mod leader;
 mod leading;
 mod log;
+mod optimiser;
 mod outsider;
 pub(crate) mod participation;
 pub(crate) mod period;

@@ -13,7 +13,8 @@ use crate::config::{
     COARSE_BITS, COARSE_QUANT_STEP, KEPT_STEP_SHARE, MAX_ARREARS, MAX_OPENED, MAX_WINDOW,
     NOMINAL_BITS, ROUNDS_PER_COMMIT_LATENCY,
 };
-use crate::council::keeper::{Keeper, Optimiser};
+use crate::council::keeper::Keeper;
+use crate::council::optimiser::Optimiser;
 use crate::council::participation::Participation;
 use crate::council::period::{self, Needs};
 use crate::council::table::Summary;
@@ -270,23 +271,22 @@ impl Sealer {
     ) -> Result<(Arc<Seal>, Bytes), Corruption> {
         // The model is final once the run is closed, whatever remainder is left.
         let bound = if self.tip.metadata().admin.closed { 0.0 } else { desk.settings.norm_bound };
-        let (mut outward, mut for_keepers, mut kept) = (sum.clone(), None, None);
-        if let Some(optimiser) = &optimiser {
-            let (coarse, after, change) = optimiser.lead(&before.params, (&seal, &sum), bound);
-            (seal.coarse, kept, outward, for_keepers) =
-                (Some(coarse), after, change.into(), Some(sum.pack()));
-        }
+        let led =
+            optimiser.map(|one| one.lead(&before.params, (&seal, &sum), bound)).transpose()?;
+        let outward = led.as_ref().map_or(&sum, |led| &led.change).clone();
+        let for_keepers = led.is_some().then(|| sum.pack());
+        seal.coarse = led.as_ref().map(|led| led.coarse);
         let after = desk.replica.stepped(before, &seal, &outward);
         seal.state = after.digest;
         seal.metadata = Digest::of(&self.tip.metadata_after(&seal, manifest));
         seal.signature = desk.keys.sign(&seal.digest());
         let proposal = Proposal { seal: Arc::new(seal), outward: outward.pack(), for_keepers };
         let bytes = proposal.encode();
-        let check_change = |seal: &Seal, sum: &Vector| {
-            optimiser.map_or(Ok(()), |one| one.audit(&before.params, (seal, sum), bound))
-        };
+        let check_change =
+            |seal: &_, sum: &_| led.as_ref().map_or(Ok(()), |led| led.audit(seal, sum));
         self.tip = audit(&bytes, (&self.tip, before), desk.replica, desk.keys, check_change)?;
-        self.ahead.insert(after.round, Outcome { fragment: after, outward, optimiser: kept });
+        let optimiser = led.and_then(|led| led.after);
+        self.ahead.insert(after.round, Outcome { fragment: after, outward, optimiser });
         self.reschedule(now, desk, &proposal);
         Ok((proposal.seal, bytes))
     }

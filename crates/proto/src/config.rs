@@ -77,8 +77,8 @@ pub(crate) const COARSE_QUANT_STEP: f32 = 4.0;
 pub(crate) const KEPT_STEP_SHARE: f32 = 0.5;
 /// The most sweeps for which the close of a run waits for the remainder to be paid out.
 pub(crate) const PAYOUT_SWEEPS: u32 = 3;
-/// Off the council, rounded weights are saved at most as often as this many parameters a second allows.
-pub(crate) const SAVED_PER_S: usize = 2_000_000;
+/// Rounded weights are saved at this many parameters a microsecond: those of a 400M model in 100 s.
+pub(crate) const SAVED_PER_US: usize = 4;
 /// The least memory given to recent seals. A large model gets a byte for each parameter.
 pub(crate) const RECENT_BYTES: usize = 4 << 20;
 /// On the coarse stream it gets this many, which hold about thirty sweeps.

@@ -192,6 +192,7 @@ impl Consensus {
             testimony: testimony(follower, &self.promise),
             reached: follower.reached().filter(|_| is_in_step),
             durable: follower.checkpointed(),
+            logged: follower.durable_round().filter(|_| cx.settings().is_coarse()),
             round_trip: members.round_trip,
             relying,
             others_backing_off: &members.others_backing_off,

@@ -195,6 +195,14 @@ impl Log {
         }
     }
 
+    /// A copy without the entries that [`compact`](Self::compact) would drop.
+    pub fn compacted(&self, index: u64, round: Round) -> Log {
+        let (base, entries) = (self.base.clone(), self.entries.clone());
+        let mut copy = Log { base, entries, hard: self.hard, ..Log::default() };
+        copy.compact(index, round);
+        copy
+    }
+
     /// Checks the next few entries. An old one is next read when another member is in trouble, which is
     /// the worst time to find that this one must restart.
     pub fn scrub(&mut self, now: Micros) -> Result<(), Corruption> {

@@ -75,6 +75,8 @@ pub(crate) struct Circumstances<'a> {
     pub reached: Option<Round>,
     /// The newest round that checkpoints cover.
     pub durable: Option<Round>,
+    /// On the coarse stream, the newest round that they cover together with the log of seals.
+    pub logged: Option<Round>,
     /// The usual round trip to most other members. One slow link does not slow elections.
     pub round_trip: Micros,
     /// On the leader, the members that get their seals from Raft alone, and not along the tree too.
@@ -104,8 +106,8 @@ pub(crate) struct Council {
     /// The last entry that the node has taken.
     delivered: u64,
     testimony: Testimony,
-    /// The checkpoint before the latest. The log is kept back to it, for members that are behind.
-    retained: (Round, Round),
+    /// The round that the disk covered at the last compaction. The next keeps the log back to it.
+    retained: Round,
 }
 
 fn send(to: StationId, body: Body, effects: &mut Effects) {
@@ -145,7 +147,7 @@ impl Council {
             offered: None,
             delivered,
             testimony: Testimony::default(),
-            retained: (round, round),
+            retained: round,
         }
     }
 
@@ -322,11 +324,23 @@ impl Council {
         self.tick(now, around, timeout, effects);
         self.advance_writes(now, effects);
         self.advance_office(now, (around, timeout), effects);
-        if let Some(durable) = around.durable.filter(|round| *round > self.retained.1 + 32) {
-            self.retained = (self.retained.1, durable);
-            let index = self.delivered.min(self.raft.applied_index());
-            self.raft.log_mut().compact(index, self.retained.0);
-            self.log().rewrite(effects);
+        self.compact(around, effects);
+    }
+
+    /// Drops the entries that a restart no longer needs.
+    ///
+    /// On the coarse stream that is as soon as the log of seals has their changes, since the optimiser's
+    /// state is not saved. A sweep more stays in memory, for members that are behind. The file is then
+    /// short whenever it is rewritten, and a large model's is rewritten once a sweep.
+    fn compact(&mut self, around: &Circumstances, effects: &mut Effects) {
+        let covered = around.durable.max(around.logged);
+        let Some(covered) = covered.filter(|round| *round > self.retained + 32) else { return };
+        let older = std::mem::replace(&mut self.retained, covered);
+        let sweep = u64::from(around.logged.map_or(0, |_| around.chain.layout().fragments));
+        let index = self.delivered.min(self.raft.applied_index());
+        self.raft.log_mut().compact(index, Round(older.0.saturating_sub(sweep)));
+        if sweep == 0 || older.0 / sweep < covered.0 / sweep {
+            self.log().compacted(index, older).rewrite(effects);
         }
     }
 

@@ -23,6 +23,9 @@ use crate::{
     SECOND, Seal, SealedMetadata, Ticket, encode,
 };
 
+/// When a file is due that somebody is waiting for.
+const HURRIED: Micros = Micros::MIN;
+
 /// The first record of a [`File::Fragment`]. The tensors follow.
 #[derive(Serialize, Deserialize)]
 struct Header {
@@ -38,8 +41,10 @@ pub(crate) struct Checkpoints {
     held: Vec<(File, Round, Vec<Bytes>)>,
     in_flight: BTreeMap<Ticket, (File, Round)>,
     next_at: Micros,
-    /// The time between two saves of a fragment, if they may be rarer than usual.
+    /// The least time from one fragment's routine save to the next's.
     pub rest: Micros,
+    /// When a fragment was last copied.
+    saved_at: Micros,
 }
 
 /// The chain in the records of [`File::Metadata`], or as it was founded if there are none.
@@ -90,7 +95,14 @@ impl Checkpoints {
         let fragments = chain.layout().fragment_ids().map(File::Fragment);
         let files = fragments.zip(saved.iter().map(|round| (*round, due)));
         let files = files.chain([(File::Metadata, (Some(chain.round()), due))]).collect();
-        Checkpoints { files, held: Vec::new(), in_flight: BTreeMap::new(), next_at: due, rest: 0 }
+        Checkpoints {
+            files,
+            held: Vec::new(),
+            in_flight: BTreeMap::new(),
+            next_at: due,
+            rest: 0,
+            saved_at: now,
+        }
     }
 
     /// Treats every file as never written, because what it holds may be of an earlier epoch.
@@ -105,7 +117,7 @@ impl Checkpoints {
     pub fn hurry(&mut self, now: Micros, round: Round, layout: &Layout) {
         for (file, (saved, due)) in &mut self.files {
             if covered(layout, *file, *saved) < Some(round) {
-                (*due, self.next_at) = (Micros::MIN, now);
+                (*due, self.next_at) = (HURRIED, now);
             }
         }
     }
@@ -143,6 +155,12 @@ impl Checkpoints {
         {
             self.files.entry(file).and_modify(|(_, due)| *due = now + CHECKPOINT_INTERVAL);
             self.held.push((file, round, records));
+            if file != File::Metadata {
+                self.saved_at = now;
+            }
+        }
+        if self.saved_at + self.rest > now {
+            self.next_at = self.next_at.min(self.saved_at + self.rest);
         }
     }
 
@@ -154,8 +172,9 @@ impl Checkpoints {
                 || self.in_flight.values().any(|(writing, _)| *writing == file)
         };
         let wanted = self.files.iter().filter(|(file, (saved, due))| {
-            let rest = if **file == File::Metadata || saved.is_none() { 0 } else { self.rest };
-            due.saturating_add((rest - CHECKPOINT_INTERVAL).max(0)) <= now
+            let is_routine = **file != File::Metadata && saved.is_some() && *due != HURRIED;
+            *due <= now
+                && (!is_routine || self.saved_at + self.rest <= now)
                 && round_held(**file, chain, replica).is_some_and(|round| Some(round) != *saved)
                 && !is_writing(**file)
         });

@@ -3,13 +3,13 @@
 use bytes::Bytes;
 use rand::Rng;
 
-use crate::config::SAVED_PER_S;
+use crate::config::SAVED_PER_US;
 use crate::io::context::Context;
 use crate::state::checkpoint::{self, Checkpoints};
 use crate::state::replay::Proposal;
 use crate::state::replica::{Fragment, Replica};
 use crate::state::seal_log::SealLog;
-use crate::{Chain, Event, File, Halt, Layout, Micros, Round, SECOND, Ticket};
+use crate::{Chain, Event, File, Halt, Layout, Micros, Round, Ticket};
 
 /// The checkpoints that a start finds.
 pub(crate) struct Saved {
@@ -106,12 +106,11 @@ impl Storage {
         if checkpointed.is_none() && chain.roster().may_relay(cx.me) {
             self.hurry(cx.now, Round(0), chain.layout());
         }
-        // Changes are short to log and to fetch again. But a member's log has the sums, and stays in memory.
+        // Changes are short to log, and to fetch again.
         let is_logged = checkpointed.is_some_and(|round| self.seal_log.joins(round));
-        let may_rest = cx.settings().is_coarse()
-            && !chain.metadata().council.contains(&cx.me)
-            && (is_logged || !chain.roster().may_relay(cx.me));
-        let rest = (chain.layout().parameters / SAVED_PER_S) as Micros * SECOND;
+        let may_rest = cx.settings().is_coarse() && (is_logged || !chain.roster().may_relay(cx.me));
+        let layout = chain.layout();
+        let rest = (layout.parameters / layout.fragments as usize / SAVED_PER_US) as Micros;
         self.checkpoints.rest = if may_rest { rest } else { 0 };
         if self.erasing.is_empty() {
             self.checkpoints.advance(cx.now, chain, replica, &self.seal_log, &mut cx.effects);

@@ -600,7 +600,9 @@ impl Node {
                 guard.on_seal(cx, &applied.seal);
                 table.on_seal(cx, chain, &applied.manifest);
                 pacing.on_seal(&applied.manifest);
-                sealed.into_iter().for_each(|sealed| follower.keep(sealed));
+                sealed
+                    .into_iter()
+                    .for_each(|sealed| follower.keep(sealed, !relay.guests().is_empty()));
                 if applied.reshapes_tree() {
                     self.replan();
                 }

@@ -282,8 +282,8 @@ impl Replica {
         self.recent_bytes = 0;
     }
 
-    /// Keeps a seal for stations that are behind.
-    pub fn remember(&mut self, sealed: Sealed) {
+    /// Keeps a seal for stations that are behind. A station that `is_sought` by others keeps more changes.
+    pub fn remember(&mut self, sealed: Sealed, is_sought: bool) {
         let follows =
             self.recent.back().is_some_and(|last| last.seal.round + 1 == sealed.seal.round);
         if !follows {
@@ -293,7 +293,8 @@ impl Replica {
         let state = self.get(self.layout.fragment_of(sealed.seal.round));
         let tensors = state.map(|state| state.params.tensors()).unwrap_or_default();
         let snapshot_bytes: usize = tensors.into_iter().map(size_of_val).sum();
-        let each = if sealed.seal.coarse.is_some() { RECENT_CHANGE_BYTES_PER_VALUE } else { 1 };
+        let merges = is_sought && sealed.seal.coarse.is_some();
+        let each = if merges { RECENT_CHANGE_BYTES_PER_VALUE } else { 1 };
         self.recent_bytes += sealed.bytes;
         self.recent.push_back(sealed);
         let most = RECENT_SWEEPS * self.layout.fragments as usize;

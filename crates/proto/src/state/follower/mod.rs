@@ -333,12 +333,12 @@ impl Follower {
     }
 
     /// Keeps the newest seal with its sum: on the disk, and for stations that are behind.
-    pub fn keep(&mut self, sealed: Sealed) {
+    pub fn keep(&mut self, sealed: Sealed, is_sought: bool) {
         if self.is_whole() {
             let (seal, outward) = (sealed.seal.clone(), sealed.packed());
             self.storage.log(&Proposal { seal, outward, for_keepers: None });
         }
-        self.replica.remember(sealed);
+        self.replica.remember(sealed, is_sought);
     }
 
     /// Has the checkpoints cover `round` as soon as they can.

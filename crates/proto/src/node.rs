@@ -691,7 +691,7 @@ impl Node {
     }
 
     fn report(&self) -> Report {
-        self.tree.report(&self.cx, &self.origin, &self.relay, &self.guard)
+        self.tree.report(&self.cx, self.chain(), &self.origin, &self.relay, &self.guard)
     }
 
     fn summary(&self) -> Summary {

@@ -247,13 +247,20 @@ impl Tree {
     }
 
     /// What this branch tells the leader, apart from its rows.
-    pub fn report(&self, cx: &Context, origin: &Origin, relay: &Relay, guard: &Guard) -> Report {
+    pub fn report(
+        &self,
+        cx: &Context,
+        chain: &Chain,
+        origin: &Origin,
+        relay: &Relay,
+        guard: &Guard,
+    ) -> Report {
         let mut report = Report {
             deserted: self.uplink.deserted().map(|relay| (relay, cx.me)).into_iter().collect(),
             longest_wait: origin.wait(),
             // A relay needs its sums until it has let its children go.
             is_slow: self.congestion.is_slow() && relay.is_childless(),
-            ..guard.report(cx, follower.chain())
+            ..guard.report(cx, chain)
         };
         relay.present_children(cx).for_each(|child| report.merge(&child.report));
         report

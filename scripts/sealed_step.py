@@ -9,6 +9,7 @@ import numpy as np
 
 f32 = np.float32
 FAINTEST_POWER, MOST_EXTRA_DAMPING, MOST_BOOST = f32(1e-16), f32(1e4), f32(1024)
+TINY = np.finfo(f32).tiny
 
 
 def mean(values):
@@ -101,7 +102,13 @@ class Strip:
         for block, matrix in zip(self.outputs.blocks, self.outputs.inverses, strict=True):
             direction[block] = times(matrix, direction[block])
         direction *= gains[:, None]
-        return direction, np.sqrt(max(mean_square(direction), np.finfo(f32).tiny))
+        return direction, np.sqrt(max(mean_square(direction), TINY))
+
+    def adam(self, momentum, delay_share):
+        """The same for Adam's own step, which a vector takes."""
+        steady, moments = momentum * momentum, self.moments[:, None] + f32(1e-6) * self.power()
+        direction = momentum / np.sqrt(np.maximum(steady + delay_share * (moments - steady), TINY))
+        return direction, np.sqrt(max(mean_square(direction), TINY))
 
     def invert(self, gains, damping, more):
         rows, columns = map(f32, self.iterate.shape)
@@ -121,11 +128,13 @@ class Strip:
             self.invert(gains, step["damping"], 1 + excess)
 
     def step(self, step, gradient, fragment_power):
+        by_value = "adam" in step["rate"] and gradient.shape[1] == 1
         length = step["length"] / np.sqrt(f32(max(gradient.shape[1], 32)))
         if "sgd" in step["rate"]:
             most_gain = 10 * step["rate"]["sgd"] / self.boost
         else:
-            length, most_gain = min(length, f32(0.2) * step["rate"]["adam"]), f32(np.inf)
+            stretch = max(step["stretch"], f32(1)) if by_value else f32(1)
+            length, most_gain = stretch * f32(0.2) * step["rate"]["adam"], f32(np.inf)
 
         share, power = step["statistics_share"], self.power()
         factor = 1 + share / 4 * (fragment_power - power) / (fragment_power + power)
@@ -140,11 +149,16 @@ class Strip:
         gains = 1 / np.sqrt(np.sqrt(self.moments / self.power() + step["damping"]["rows"]))
         if step["refresh"]:
             self.refresh(momentum, gains, step, length, most_gain)
-        direction, size = self.precondition(momentum, gains)
+        if by_value:
+            direction, size = self.adam(momentum, step["delay_share"])
+        else:
+            direction, size = self.precondition(momentum, gains)
         faint = step["momentum_share"] * np.sqrt(self.power())
         if (strength := np.sqrt(mean_square(momentum))) < faint:
             length *= strength / faint
         scales = np.minimum(length / size, most_gain / (gains * gains))
+        if by_value:
+            scales = np.minimum(scales, step["rate"]["adam"])
         self.iterate = self.iterate - direction * scales[:, None]
         averaged = self.weights + step["average_share"] * (self.iterate - self.weights)
         self.weights = averaged if step["average_share"] < 1 else self.iterate

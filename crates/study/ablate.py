@@ -14,7 +14,6 @@ CASES = {
     "race": "race --stations 640 --sgd-rate 0.1 --stop-s 70",
     "Adam": "brief --stations 32 --adam-rate 0.01",
     "Adam, high rate": "brief --stations 32 --adam-rate 0.05",
-    "Adam, very high rate": "brief --stations 32 --adam-rate 0.25",
     "stall": "stall --stations 32 --sgd-rate 0.1",
     "wrong labels": f"brief {TASKS}/noisy --stations 32",
 }
@@ -27,8 +26,6 @@ ABLATIONS = [
     ("row_damping", 100, "race"),
     ("look_ahead", 0, "Adam, high rate"),
     ("revision", 0, "race"),
-    ("adam_steps", 1, "Adam"),
-    ("adam_length", 100, "Adam, very high rate"),
     ("sgd_steps", 10, "wrong labels"),
     ("sgd_decay", 0, "wrong labels"),
     ("small_loss", 100, "wrong labels"),

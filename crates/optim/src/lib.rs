@@ -8,6 +8,7 @@
 //!   gets the same bits. On the coarse stream only a few do, and the rest follow with [rounded](Params::rounded) weights.
 
 mod accumulator;
+mod adam;
 mod divergence;
 mod lattice;
 mod learner;

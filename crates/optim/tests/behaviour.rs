@@ -306,7 +306,8 @@ fn a_loss_that_rises_above_its_start_slows_the_run_down() {
         wild.seal(&noise(round, 10), 0.1, STATIONS);
     }
     assert!(wild.step.progress.diverging().is_some() && calm.step.progress.diverging().is_none());
-    assert!(wild.step.length < 0.2 * calm.step.length && wild.step.progress.rate_share() < 0.2);
+    assert!(wild.step.rate.value() < 0.2 * calm.step.rate.value());
+    assert!(wild.step.progress.rate_share() < 0.2);
 }
 
 #[test]
@@ -327,7 +328,7 @@ fn a_gradient_is_revised_towards_the_one_that_a_quick_step_would_have_given() {
     let loss = |point: &[f32]| (point.iter().sum::<f32>() / 10.0).exp();
     // The model sets off after the look, either in the station's favour or against it.
     for push in [1, -1] {
-        let (mut run, mut slow) = (Run::new(Rate::Adam(0.1)), learner());
+        let (mut run, mut slow) = (Run::new(Rate::Adam(0.05)), learner());
         let (mut then, mut now) = ([0.0; LEN], [0.0; LEN]);
         slow.look_ahead(&run.outlook(&[]), &mut then);
         (0..20).for_each(|_| _ = run.seal(&[push; LEN], 0.1, STATIONS));

@@ -8,7 +8,7 @@ use relaywood_optim::{
 const LEN: usize = 256;
 const STATIONS: usize = 32;
 const SWEEPS: u64 = 300;
-const RATE: Rate = Rate::Adam(0.01);
+const RATE: Rate = Rate::Adam(0.03);
 
 /// Values between -1 and 1, by xorshift.
 fn noise(state: &mut u32) -> f32 {

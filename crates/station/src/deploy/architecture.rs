@@ -21,6 +21,9 @@ pub struct Tensor {
     /// Its share of the rate, and its weight decay.
     #[serde(default)]
     pub group: Group,
+    /// Whether it is stepped value by value, like a vector. An embedding table should be.
+    #[serde(default)]
+    pub by_value: bool,
 }
 
 impl Tensor {
@@ -31,6 +34,7 @@ impl Tensor {
             shape: shape.to_vec(),
             aliases: Vec::new(),
             group: Group::default(),
+            by_value: false,
         }
     }
 
@@ -88,8 +92,8 @@ impl Architecture {
     /// Each tensor as rows and columns, which is how the optimiser sees it.
     fn matrices(&self) -> Vec<[usize; 2]> {
         let matrix = |tensor: &Tensor| match tensor.shape.split_first() {
-            Some((rows, rest)) => [*rows, rest.iter().product()],
-            None => [1, 1],
+            Some((rows, rest)) if !tensor.by_value => [*rows, rest.iter().product()],
+            _ => [tensor.parameters(), 1],
         };
         self.tensors.iter().map(matrix).collect()
     }
@@ -97,7 +101,7 @@ impl Architecture {
     /// Checks that a station's model has this run's tensors, in any order, and names all that differ.
     pub fn check(&self, station: &Architecture) -> Result<()> {
         let mut differences = Vec::new();
-        for Tensor { name, shape, aliases, group } in &self.tensors {
+        for Tensor { name, shape, aliases, group, .. } in &self.tensors {
             match station.find(name) {
                 None => differences.push(format!("{name} {shape:?} is in the run, but not here")),
                 Some(Tensor { shape: here, .. }) if here != shape => {

@@ -10,10 +10,10 @@ from itertools import islice
 from pathlib import Path
 from typing import Literal
 
-import torch
 from torch import nn
 
 from . import _native
+from ._groups import Optimizers
 from ._model import Location, Model
 
 LOOPBACK_MBIT = 1000.0
@@ -21,7 +21,7 @@ LOOPBACK_MBIT = 1000.0
 PORTS = range(20_000, 32_000)
 
 
-def save(model: nn.Module, optimizer: torch.optim.Optimizer, path: Location) -> None:
+def save(model: nn.Module, optimizer: Optimizers, path: Location) -> None:
     """Writes the model as safetensors, with all that `relaywood found` needs to know about it.
 
     `load_state_dict` takes the file too, tied parameters included.
@@ -31,7 +31,7 @@ def save(model: nn.Module, optimizer: torch.optim.Optimizer, path: Location) -> 
 
 def found_locally(
     model: nn.Module,
-    optimizer: torch.optim.Optimizer,
+    optimizer: Optimizers,
     folder: Location,
     *,
     stations: int,

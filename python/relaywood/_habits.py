@@ -14,7 +14,12 @@ if TYPE_CHECKING:
     from ._model import Model
 
 #: The optimizers that a run stands in for. A subclass may have a step of its own, so it is not one.
-KINDS = (torch.optim.SGD, torch.optim.Adam, torch.optim.AdamW)
+#: Muon came with PyTorch 2.9.
+KINDS = tuple(
+    vars(torch.optim)[name]
+    for name in ("SGD", "Adam", "AdamW", "Muon")
+    if name in vars(torch.optim)
+)
 #: The settings of a parameter group that a run is founded with.
 SETTINGS = ("lr", "weight_decay", "momentum", "dampening", "maximize")
 #: How many of each tensor's values are watched for edits in a step.
@@ -36,8 +41,24 @@ EDITED_WEIGHTS = (
 )
 
 
-def check_founding(module: nn.Module, optimizer: torch.optim.Optimizer) -> None:
+def check_founding(module: nn.Module, optimizers: list[torch.optim.Optimizer]) -> None:
     """Refuses what can be seen before the first step."""
+    for optimizer in optimizers:
+        _check_optimizer(optimizer)
+    if len({type(optimizer) is torch.optim.SGD for optimizer in optimizers}) > 1:
+        raise UnsupportedError("SGD cannot share a model with Adam or Muon: use one or the other")
+    held = [p for each in optimizers for group in each.param_groups for p in group["params"]]
+    if len(set(held)) < len(held):
+        raise ValueError("the optimizers hold a parameter twice: give each parameter to just one")
+    for name, layer in module.named_modules():
+        if isinstance(layer, nn.Embedding | nn.EmbeddingBag) and layer.max_norm is not None:
+            raise UnsupportedError(
+                f"max_norm makes {name} edit its own weights, and the run would throw that away:"
+                " drop it, and apply torch.renorm to the layer's output"
+            )
+
+
+def _check_optimizer(optimizer: torch.optim.Optimizer) -> None:
     if type(optimizer) not in KINDS:
         *some, last = (kind.__name__ for kind in KINDS)
         kind = type(optimizer).__name__
@@ -51,12 +72,6 @@ def check_founding(module: nn.Module, optimizer: torch.optim.Optimizer) -> None:
             "the inner optimizer is never stepped, so its step hooks would never run: register them"
             " on the relaywood.Optimizer"
         )
-    for name, layer in module.named_modules():
-        if isinstance(layer, nn.Embedding | nn.EmbeddingBag) and layer.max_norm is not None:
-            raise UnsupportedError(
-                f"max_norm makes {name} edit its own weights, and the run would throw that away:"
-                " drop it, and apply torch.renorm to the layer's output"
-            )
 
 
 class Watch:
@@ -64,7 +79,7 @@ class Watch:
 
     def __init__(self, model: Model) -> None:
         self._model = model
-        groups = model.optimizer.param_groups
+        groups = model.groups
         self._settings = [_settings(group) for group in groups]
         self._sizes = [len(group["params"]) for group in groups]
         given = {parameter for group in groups for parameter in group["params"]}
@@ -78,7 +93,7 @@ class Watch:
         self._weights = [window.clone() for window in self._windows()]
 
     def check(self) -> None:
-        groups = self._model.optimizer.param_groups
+        groups = self._model.groups
         if [len(group["params"]) for group in groups] != self._sizes:
             raise UnsupportedError(NEW_GROUP)
         for group, founded in zip(groups, self._settings, strict=True):

@@ -5,8 +5,7 @@ from __future__ import annotations
 import hashlib
 import json
 import os
-from collections.abc import Iterable
-from dataclasses import dataclass
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -15,36 +14,30 @@ import safetensors.torch
 import torch
 from torch import Tensor, nn
 
+from ._groups import Optimizers, Trained, translate
 from ._habits import check_founding
 
 Array = npt.NDArray[Any]
 Location = str | os.PathLike[str]
 
 
-@dataclass(frozen=True)
-class Trained:
-    """A parameter that the run trains."""
-
-    #: Its keys in the `state_dict`. A tied parameter has several.
-    names: list[str]
-    parameter: nn.Parameter
-    rate: float
-    weight_decay: float
-
-
 class Model:
     """A module, with its tensors sorted into trained ones, frozen ones and buffers."""
 
-    def __init__(self, module: nn.Module, optimizer: torch.optim.Optimizer) -> None:
-        check_founding(module, optimizer)
+    def __init__(self, module: nn.Module, optimizer: Optimizers) -> None:
         self.module = module
-        self.optimizer = optimizer
-        #: Whether weight decay acts on the weights, as in AdamW, and not through the gradient.
-        self.decoupled = isinstance(optimizer, torch.optim.AdamW) or bool(
-            optimizer.defaults.get("decoupled_weight_decay")
-        )
+        self.optimizers = list(optimizer) if isinstance(optimizer, Sequence) else [optimizer]
+        check_founding(module, self.optimizers)
 
-        groups = {p: group for group in optimizer.param_groups for p in group["params"]}
+        groups = {
+            parameter: (type(each), group)
+            for each in self.optimizers
+            for group in each.param_groups
+            for parameter in group["params"]
+        }
+        tables = {
+            m.weight for m in module.modules() if isinstance(m, nn.Embedding | nn.EmbeddingBag)
+        }
         names: dict[nn.Parameter, list[str]] = {}
         for name, parameter in module.named_parameters(remove_duplicate=False):
             names.setdefault(parameter, []).append(name)
@@ -57,29 +50,28 @@ class Model:
             if not (parameter.requires_grad and parameter in groups):
                 self.frozen[min(keys)] = parameter
             elif parameter.is_floating_point():
-                group = groups[parameter]
-                rate = float(group["lr"]) * (_reach(group) / _reach(optimizer.param_groups[0]))
-                decay = float(group["weight_decay"])
-                self.trained.append(Trained(sorted(keys), parameter, rate, decay))
+                kind, group = groups[parameter]
+                is_table = parameter in tables
+                self.trained.append(translate(sorted(keys), parameter, kind, group, is_table))
             else:
                 raise TypeError(f"{keys[0]} is {parameter.dtype}; Relaywood trains real numbers")
         if not self.trained:
             raise ValueError("the model has no parameter to train")
 
+    @property
+    def groups(self) -> list[dict[str, Any]]:
+        """Every optimizer's parameter groups."""
+        return [group for optimizer in self.optimizers for group in optimizer.param_groups]
+
     def describe(self) -> str:
         """All that must be the same at every station, as a run's settings hold it."""
-        groups = self.optimizer.param_groups
+        kinds = sorted({type(optimizer).__name__ for optimizer in self.optimizers})
+        notes = {"the optimizer": " and ".join(kinds)}
+        for key in ("lr", "weight_decay", "momentum"):
+            if values := sorted({float(group[key]) for group in self.groups if key in group}):
+                notes[key] = " and ".join(f"{value:g}" for value in values)
         rate = max(trained.rate for trained in self.trained)
-        notes = {"the optimizer": type(self.optimizer).__name__, "lr": f"{rate:g}"}
-        if isinstance(self.optimizer, torch.optim.SGD):
-            momentum, dampening = groups[0]["momentum"], groups[0]["dampening"]
-            notes["momentum"] = f"{momentum:g}"
-            # The rate that goes as far with a momentum of 0.9.
-            rates = {"sgd": rate * (1 - dampening) * 0.1 / (1 - momentum)}
-        else:
-            rates = {"adam": rate}
-        decays = sorted({trained.weight_decay for trained in self.trained})
-        notes["weight_decay"] = " and ".join(f"{decay:g}" for decay in decays)
+        rates = {"sgd" if "SGD" in kinds else "adam": rate}
         for name, tensor in self.frozen.items():
             notes[f"the checksum of frozen {name}"] = _checksum(tensor)
         tensors = [
@@ -89,8 +81,9 @@ class Model:
                 "aliases": t.names[1:],
                 "group": {
                     "rate_share": t.rate / rate if rate else 1.0,
-                    "weight_decay": t.weight_decay if self.decoupled else 0.0,
+                    "weight_decay": t.decay,
                 },
+                "by_value": t.by_value,
             }
             for t in self.trained
         ]
@@ -102,12 +95,10 @@ class Model:
 
     def add_weight_decay(self, gradients: list[Tensor | None]) -> None:
         """Adds SGD's or Adam's L2 penalty to the gradients. AdamW's is part of the sealed step."""
-        if self.decoupled:
-            return
         for index, (trained, gradient) in enumerate(zip(self.trained, gradients, strict=True)):
-            if gradient is not None and trained.weight_decay:
+            if gradient is not None and trained.penalty:
                 weights = trained.parameter.detach().cpu()
-                gradients[index] = _plain(gradient).add_(weights, alpha=trained.weight_decay)
+                gradients[index] = _plain(gradient).add_(weights, alpha=trained.penalty)
 
     def buffers(self) -> dict[str, Tensor]:
         """The entries of the `state_dict` that are not parameters."""
@@ -192,12 +183,6 @@ def save_tensors(tensors: dict[str, Any], path: Location, notes: dict[str, str] 
     with open(draft, "rb") as file:
         os.fsync(file.fileno())
     os.replace(draft, path)
-
-
-def _reach(group: dict[str, Any]) -> float:
-    """How many times its rate SGD's momentum carries a gradient in the end."""
-    is_sgd = "dampening" in group and group["momentum"]
-    return float((1 - group["dampening"]) / (1 - group["momentum"])) if is_sgd else 1.0
 
 
 def _is_plain(tensor: Tensor) -> bool:

@@ -15,6 +15,7 @@ import torch
 from torch import Tensor, nn
 
 from . import _lab
+from ._groups import Optimizers
 from ._habits import NEW_GROUP, Watch
 from ._model import Location, Model
 from ._native import Error, UnsupportedError
@@ -27,8 +28,9 @@ Batch = TypeVar("Batch")
 class Optimizer(torch.optim.Optimizer):
     """Makes this process a station of a run, and trains `model` together with the others.
 
-    `optimizer` is the SGD, Adam or AdamW that would have trained the model alone. It is never
-    stepped: it says which parameters to train, at what rate and with what weight decay.
+    `optimizer` is the SGD, Adam, AdamW or Muon that would have trained the model alone, or a list
+    such as `[muon, adamw]`. It is never stepped: it says which parameters to train, at what rate and
+    with what weight decay.
 
     `folder` is the station's folder, by default `$RELAYWOOD_STATION`. The call returns once the
     model holds the run's weights, and logs what it is waiting for until then. It raises
@@ -36,10 +38,12 @@ class Optimizer(torch.optim.Optimizer):
     """
 
     def __init__(
-        self, model: nn.Module, optimizer: torch.optim.Optimizer, folder: Location | None = None
+        self, model: nn.Module, optimizer: Optimizers, folder: Location | None = None
     ) -> None:
         self._model = Model(model, optimizer)
-        super().__init__(optimizer.param_groups, optimizer.defaults)
+        # The optimizers' defaults are in their groups already. One's would leak into another's.
+        first, *others = self._model.optimizers
+        super().__init__(self._model.groups, {} if others else first.defaults)
         self._watch = Watch(self._model)
         self._station: Station | _lab.Station
         with _keeping_denormals():

@@ -31,7 +31,7 @@ def step(model, optimizer):
 
 def step_inner(model, optimizer):
     loss_of(model).backward()
-    optimizer._model.optimizer.step()
+    optimizer._model.optimizers[0].step()
 
 
 HABITS = {

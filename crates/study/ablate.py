@@ -14,7 +14,6 @@ CASES = {
     "race": "race --stations 640 --sgd-rate 0.1 --stop-s 70",
     "Adam": "brief --stations 32 --adam-rate 0.01",
     "Adam, high rate": "brief --stations 32 --adam-rate 0.05",
-    "Adam, very high rate": "brief --stations 32 --adam-rate 0.25",
     "stall": "stall --stations 32 --sgd-rate 0.1",
 }
 ABLATIONS = [
@@ -26,8 +25,6 @@ ABLATIONS = [
     ("row_damping", 100, "race"),
     ("look_ahead", 0, "Adam, high rate"),
     ("revision", 0, "race"),
-    ("adam_steps", 1, "Adam"),
-    ("adam_length", 100, "Adam, very high rate"),
     ("sgd_steps", 3, "race"),
     ("sgd_nesterov", 0, "race"),
     ("sgd_rows", 1e9, "race"),

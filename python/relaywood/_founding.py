@@ -8,11 +8,12 @@ import socket
 import tempfile
 from itertools import islice
 from pathlib import Path
+from typing import Literal
 
-import torch
 from torch import nn
 
 from . import _native
+from ._groups import Optimizers
 from ._model import Location, Model
 
 LOOPBACK_MBIT = 1000.0
@@ -20,7 +21,7 @@ LOOPBACK_MBIT = 1000.0
 PORTS = range(20_000, 32_000)
 
 
-def save(model: nn.Module, optimizer: torch.optim.Optimizer, path: Location) -> None:
+def save(model: nn.Module, optimizer: Optimizers, path: Location) -> None:
     """Writes the model as safetensors, with all that `relaywood found` needs to know about it.
 
     `load_state_dict` takes the file too, tied parameters included.
@@ -30,18 +31,23 @@ def save(model: nn.Module, optimizer: torch.optim.Optimizer, path: Location) -> 
 
 def found_locally(
     model: nn.Module,
-    optimizer: torch.optim.Optimizer,
+    optimizer: Optimizers,
     folder: Location,
     *,
     stations: int,
     planned_s: float,
+    stream: Literal["full", "coarse"] | None = None,
 ) -> list[Path]:
-    """Founds a run whose stations are all on this machine, and returns their folders."""
+    """Founds a run whose stations are all on this machine, and returns their folders.
+
+    `stream` says what travels outward: whole sums, or changes of about a bit a parameter. By default
+    that follows from the model's size.
+    """
     places = [(address, LOOPBACK_MBIT) for address in _local_addresses(stations)]
     with tempfile.TemporaryDirectory() as scratch:
         start = Path(scratch) / "start.safetensors"
         save(model, optimizer, start)
-        return _native.found_locally(Path(folder), start, places, planned_s, None)
+        return _native.found_locally(Path(folder), start, places, planned_s, None, stream)
 
 
 def _local_addresses(count: int) -> list[str]:

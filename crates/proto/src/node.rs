@@ -27,7 +27,8 @@ use crate::tree::Tree;
 use crate::{
     AdminCommand, Chain, CouncilMessage, Event, File, Flip, Flush, FragmentId, Genesis, Halt,
     Heartbeat, Incarnation, Keys, Link, Message, Micros, MoveReason, Output, Ping, Rejection,
-    Report, Round, Row, Schedule, SealedMetadata, StationId, Status, Ticket, View, Write,
+    Remainder, Report, Round, Row, Schedule, SealedMetadata, StationId, Status, Ticket, View,
+    Write,
 };
 
 /// What a node starts from, besides its disk.
@@ -125,6 +126,11 @@ impl Node {
         self.consensus.handle_synced(&self.cx, ticket);
     }
 
+    /// For what share of the last few seconds the node's thread has been at work. Only its status uses this.
+    pub fn handle_busy_share(&mut self, share: f32) {
+        self.telemetry.busy_share = share;
+    }
+
     /// Saves the metadata and the fragments now, rather than when they are next due.
     pub fn checkpoint(&mut self, now: Micros) {
         self.on_input(now);
@@ -185,7 +191,7 @@ impl Node {
 /// The trainer.
 impl Node {
     /// What the trainer needs for its next step on a fragment. There is none until the station has
-    /// caught up after its start, or while the fragment is behind.
+    /// caught up after its start. A fragment that falls behind later is given as it is, with an older base.
     pub fn view(&self, now: Micros, id: FragmentId) -> Option<View> {
         let place = self.place();
         let view = self.origin.view(&self.cx, &self.follower, self.relay.sums(), place, now, id)?;
@@ -333,7 +339,7 @@ impl Node {
             return Err(Rejection::Malformed("a number out of range"));
         }
         let place = self.place();
-        let Node { cx, follower, origin, relay, guard, tree, telemetry, .. } = self;
+        let Node { cx, follower, origin, relay, consensus, guard, tree, telemetry, .. } = self;
         let chain = follower.chain();
         match (link, message) {
             (_, Epoch(epoch)) => follower.handle_epoch(cx, link, epoch)?,
@@ -358,10 +364,16 @@ impl Node {
 
             (Out(peer), Heartbeat(heartbeat)) => self.on_heartbeat(peer, heartbeat)?,
             (Out(peer), Parcel(parcel)) => relay.handle_outward(cx, chain, place, peer, parcel)?,
-            (Out(peer), Sealed { edge, .. } | Metadata { edge, .. } | Snapshot { edge, .. })
-                if !place.is_on_edge(peer, edge) => {}
+            (
+                Out(peer),
+                Sealed { edge, .. }
+                | Metadata { edge, .. }
+                | Snapshot { edge, .. }
+                | Merged { edge, .. },
+            ) if !place.is_on_edge(peer, edge) => {}
             (Out(_), Sealed { sent_at, seal, remainder, .. }) => {
-                tree.time_seal(cx, relay, place, Route::Tree, remainder.load(sent_at));
+                let has_sum = remainder != Remainder::Withheld;
+                tree.time_arrival(cx, place, Route::Tree, has_sum.then_some(sent_at));
                 let open = relay.sums().get(seal.round);
                 let complete = |inward, rest| open?.complete(inward, rest);
                 return follower.handle_sealed(cx, seal, remainder, complete);
@@ -371,9 +383,22 @@ impl Node {
                 return follower.handle_metadata(cx, peer, theirs, origin.released());
             }
             (Out(_), Snapshot { fragment, tensors, .. }) => {
+                tree.time_arrival(cx, place, Route::Tree, None);
                 follower.handle_snapshot(cx, fragment, &tensors)?;
             }
+            (Out(_), Merged { sent_at, fragment, since, change, .. }) => {
+                tree.time_arrival(cx, place, Route::Tree, Some(sent_at));
+                follower.handle_merged(cx, fragment, since, &change)?;
+            }
 
+            (In(peer), WantOptimiser(fragment)) => {
+                if Guard::may_do_council_business(cx, chain, peer) {
+                    consensus.handle_want_optimiser(cx, chain, peer, fragment);
+                }
+            }
+            (Out(peer), Optimiser { fragment, round, tensors }) => {
+                consensus.handle_optimiser(cx, follower, peer, (fragment, round, &tensors))?;
+            }
             (_, Telemetry(message)) => telemetry.handle(cx, chain, relay, place, link, message)?,
             (_, Council(message)) => self.on_council(link.peer(), message),
             _ => return Err(Rejection::Forbidden("a message that does not go in that direction")),
@@ -413,12 +438,12 @@ impl Node {
 
     fn on_council(&mut self, peer: StationId, message: CouncilMessage) {
         let place = self.place();
-        let Node { cx, follower, relay, consensus, guard, tree, .. } = self;
+        let Node { cx, follower, consensus, guard, tree, .. } = self;
         if !Guard::may_do_council_business(cx, follower.chain(), peer) {
             return;
         }
-        if place.is_below(peer) {
-            tree.time_seal(cx, relay, place, Route::Raft, message.load());
+        if place.is_below(peer) && message.sent_at().is_some() {
+            tree.time_arrival(cx, place, Route::Raft, message.sent_at());
         }
         // If most members stop hearing a leader that they have caught out, they elect another.
         if !(message.claims_the_lead() && guard.has_caught(cx, peer)) {
@@ -460,12 +485,12 @@ impl Node {
             }
             consensus.advance(cx, follower, &members, &relay.children_fed_by_raft());
         }
-        while let Some((round, proposal)) = self.consensus.next_committed(&self.follower) {
-            self.on_committed(round, &proposal);
+        while let Some((_, proposal)) = self.consensus.next_committed(&self.follower) {
+            self.on_committed(&proposal);
         }
         let mut proven = self.consensus.proven_committed(&self.follower);
-        while let Some((round, proposal)) = proven.next(&self.follower) {
-            self.on_committed(round, &proposal);
+        while let Some((_, proposal)) = proven.next(&self.follower) {
+            self.on_committed(&proposal);
         }
     }
 
@@ -492,7 +517,7 @@ impl Node {
         let place = self.place();
         let Node { cx, follower, relay, tree, .. } = self;
         let load = relay.review_load(cx, place);
-        tree.note_load(cx, place, load);
+        tree.review_link(cx, place, load);
         if !tree.is_serving(cx, follower) {
             relay.release_children(cx);
         }
@@ -554,9 +579,9 @@ impl Node {
 
 /// What one role has found, and the others must hear of.
 impl Node {
-    fn on_committed(&mut self, round: Round, proposal: &[u8]) {
+    fn on_committed(&mut self, proposal: &[u8]) {
         let outcome = |seal: &_| self.consensus.sealer()?.outcome(seal);
-        let change = self.follower.handle_committed(&mut self.cx, round, proposal, outcome);
+        let change = self.follower.handle_committed(&mut self.cx, proposal, outcome);
         self.on_change(change);
     }
 
@@ -575,7 +600,9 @@ impl Node {
                 guard.on_seal(cx, &applied.seal);
                 table.on_seal(cx, chain, &applied.manifest);
                 pacing.on_seal(&applied.manifest);
-                sealed.into_iter().for_each(|sealed| follower.keep(sealed));
+                sealed
+                    .into_iter()
+                    .for_each(|sealed| follower.keep(sealed, !relay.guests().is_empty()));
                 if applied.reshapes_tree() {
                     self.replan();
                 }
@@ -583,7 +610,6 @@ impl Node {
             Change::Jumped => {
                 relay.on_jump(chain);
                 origin.on_jump(cx, chain);
-                tree.on_jump(place);
                 self.replan();
             }
             Change::Abandoned => self.on_new_history(MoveReason::Diverged, false),
@@ -660,12 +686,12 @@ impl Node {
 
     fn refresh_row(&mut self) {
         let row =
-            Row::own(&self.cx, &self.follower, &self.origin, &self.consensus, self.tree.queueing());
+            Row::own(&self.cx, &self.follower, &self.origin, &self.consensus, self.tree.need());
         self.table.keep_own(self.cx.now, row);
     }
 
     fn report(&self) -> Report {
-        self.tree.report(&self.cx, &self.follower, &self.origin, &self.relay, &self.guard)
+        self.tree.report(&self.cx, self.chain(), &self.origin, &self.relay, &self.guard)
     }
 
     fn summary(&self) -> Summary {
@@ -710,7 +736,12 @@ impl Node {
     pub fn status(&self) -> Status {
         let Node { cx, follower, origin, relay, consensus, table, tree, .. } = self;
         let reach = table.present(cx.now).count() as u32;
-        Status { reach, ..Status::new(cx, follower, origin, relay, consensus, tree, self.place()) }
+        let bottleneck = self.telemetry.bottleneck(cx, origin, tree, self.place());
+        Status {
+            reach,
+            bottleneck,
+            ..Status::new(cx, follower, origin, relay, consensus, tree, self.place())
+        }
     }
 
     /// What is known here of how every station is doing.
@@ -745,7 +776,9 @@ impl Node {
     pub fn flip_bit(&mut self, place: Flip, bit: usize) -> bool {
         let flipped = match place {
             Flip::Fragment(_) | Flip::Ledger | Flip::Steps(_) => self.follower.flip_bit(place, bit),
-            Flip::ProposedLedger | Flip::Proposal => self.consensus.flip_bit(place, bit),
+            Flip::ProposedLedger | Flip::Proposal | Flip::Optimiser(_) => {
+                self.consensus.flip_bit(place, bit)
+            }
             Flip::Sum => self.relay.flip_bit(bit),
             Flip::Update => self.origin.flip_bit(bit),
         };

@@ -1,7 +1,8 @@
 //! One term as the leader: whether to seal, and what goes in each seal besides the sum.
 
+use super::keeper::Keeper;
 use super::{Council, Quorum};
-use crate::config::MAX_WINDOW;
+use crate::config::{MAX_WINDOW, PAYOUT_SWEEPS};
 use crate::council::sealer::{Desk, Sealer};
 use crate::council::table::{Summary, Table};
 use crate::guard::Quarantines;
@@ -16,6 +17,8 @@ use crate::{AdminCommand, Amendment, Chain, Micros, Report, Round, Row, SECOND, 
 pub(crate) trait TreePolicy {
     /// The rate that the busiest link has for one vector a round.
     fn bottleneck_mbit(&self) -> f32;
+    /// The length of round that counts as needed, given the stations' own `needs` and the present `period`.
+    fn measured_need(&self, now: Micros, needs: &[Micros], period: Micros) -> Micros;
     /// The demotions and changes of sponsor for the seal after `tip`.
     fn amendments(
         &mut self,
@@ -44,6 +47,8 @@ pub(super) struct Leader {
     /// The operator's command, until the next seal.
     command: Option<AdminCommand>,
     quarantines: Quarantines,
+    /// The round at which the run could first have been closed.
+    closable_at: Option<Round>,
 }
 
 impl Leader {
@@ -54,6 +59,7 @@ impl Leader {
             in_doubt_until: Round(0),
             command: None,
             quarantines: Quarantines::default(),
+            closable_at: None,
         }
     }
 
@@ -108,7 +114,7 @@ impl Leader {
         &mut self,
         cx: &mut Context,
         council: &mut Council,
-        follower: &Follower,
+        (follower, keeper): (&Follower, &Keeper),
         relay: &Relay,
         briefing: &mut Briefing,
     ) {
@@ -124,14 +130,17 @@ impl Leader {
         // This comes after the others, which were worked out for the roster as it was.
         amendments.extend(self.commanded_amendment(cx, chain, table));
         let Some(sealer) = &mut self.sealer else { return };
+        let tree = &*briefing.tree;
         let desk = Desk {
             me: cx.me,
             settings: &cx.genesis.settings,
             keys: &*cx.keys,
             replica: follower.replica(),
+            keeper,
             report,
             summary,
-            bottleneck_mbit: briefing.tree.bottleneck_mbit(),
+            bottleneck_mbit: tree.bottleneck_mbit(),
+            measured_need: tree.measured_need(cx.now, &summary.needs, sealer.schedule().period),
             term: self.term,
             stable: stable_round(chain, table, &quorum, self.term, sealer.first_round),
         };
@@ -199,6 +208,7 @@ impl Leader {
         // A command to train for longer may have been proposed, and not have committed yet.
         let is_over = chain.is_over(cx.settings()) && sealer.is_overtime(cx.now, cx.settings());
         if !is_over || metadata.admin.closed {
+            self.closable_at = None;
             return None;
         }
         // Whoever has not drained may hold accepted updates, and only the operator may give up on those.
@@ -210,7 +220,12 @@ impl Leader {
             false => table.lifetime(),
         };
         let gives_up = metadata.admin.finish_at_s.is_some() && sealer.idle_for(cx.now) > patience;
-        (undrained.is_empty() || gives_up).then_some(Amendment::Close { undrained })
+        (undrained.is_empty() || gives_up).then_some(())?;
+        // Rounded weights are owed their remainder, which they get once the optimiser has stopped.
+        let (round, layout) = (sealer.tip().round(), chain.layout());
+        let waited = layout.age(*self.closable_at.get_or_insert(round), round);
+        let is_owed = cx.settings().is_coarse() && !metadata.marks.iter().all(|mark| mark.at_rest);
+        (!is_owed || waited >= PAYOUT_SWEEPS).then_some(Amendment::Close { undrained })
     }
 
     pub fn assert_invariants(&self, chain: &Chain) {
@@ -274,7 +289,7 @@ mod tests {
                 promised,
                 drained: false,
                 sample: Default::default(),
-                queueing: 0,
+                need: 0,
             };
             table.keep(0, row);
             let quorum = Quorum::new(chain.roster(), &chain.metadata().council);

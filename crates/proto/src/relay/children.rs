@@ -3,19 +3,19 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use crate::config::{MAX_BACKLOG, NOMINAL_BITS};
+use crate::config::{MAX_BACKLOG, NOMINAL_BITS, SWEEPS_BETWEEN_SNAPSHOTS};
 use crate::io::effects::Effects;
 use crate::relay::sums::Open;
 use crate::state::replica::{Replica, Sealed};
 use crate::telemetry::Subscription;
 use crate::timers::recent::Recent;
 use crate::timers::{
-    CHILD_TIMEOUT, DEADLINE_MARGIN, IDLE_LINK_TIMEOUT, MAX_JITTER_MARGIN, MAX_PARCEL_MARGIN,
-    PING_INTERVAL, SEALS_ONLY_FOR,
+    CHILD_TIMEOUT, DEADLINE_MARGIN, IDLE_LINK_TIMEOUT, LONGEST_REPLAY, MAX_JITTER_MARGIN,
+    MAX_PARCEL_MARGIN, PING_INTERVAL, SEALS_ONLY_FOR,
 };
 use crate::{
-    Chain, EdgeId, FragmentId, Layout, Link, Message, Micros, Packed, Remainder, Report, Round,
-    SECOND, Schedule, StationId, Vector,
+    Chain, EdgeId, FragmentId, Layout, Link, MS, Message, Micros, Packed, Remainder, Report, Round,
+    SECOND, Schedule, Seal, StationId, Vector,
 };
 
 /// The far end of a connection that came in.
@@ -52,6 +52,13 @@ pub(crate) struct Child {
     queued_at: Option<Micros>,
     /// Whether a seal has ever found it up to date. Until then, sums that wait are no sign of trouble.
     in_step: bool,
+    /// Whether its seals go without their sums, because its link cannot keep up. It then asks for the
+    /// sums, and gets them as its link has room.
+    is_spared: bool,
+    /// When the snapshot that is on its way was sent.
+    snapshot_at: Option<Micros>,
+    /// No snapshot goes before this.
+    rests_until: Micros,
 }
 
 pub(crate) struct Children {
@@ -116,6 +123,9 @@ impl Child {
             by_raft: false,
             queued_at: None,
             in_step: false,
+            is_spared: false,
+            snapshot_at: None,
+            rests_until: Micros::MIN,
         }
     }
 
@@ -149,15 +159,38 @@ impl Child {
                 (self.next, self.needy) = (seal.round + 1, true);
                 return Some(Message::Metadata { edge, seal, metadata });
             };
-            return Some(self.next_seal(now, chain, sealed, || Remainder::Whole(sealed.packed())));
+            let remainder = || match is_worth_merging(&sealed.seal, chain) {
+                true => Remainder::Withheld,
+                false => Remainder::Whole(sealed.packed()),
+            };
+            return Some(self.next_seal(now, chain, sealed, remainder));
         }
         if !idle || self.next != chain.round() + 1 {
             return None;
         }
-        let (fragment, have) = self.behind.pop_first()?;
+        // Seals wait behind a snapshot. With one after another, a slow station would hear no verdicts.
+        if let Some(sent_at) = self.snapshot_at.take().filter(|_| self.report.is_slow) {
+            let sweep = Micros::from(chain.head()?.period_us) * Micros::from(layout.fragments);
+            self.rests_until = now + (now - sent_at).min(SWEEPS_BETWEEN_SNAPSHOTS * sweep);
+        }
+        // A link that is too slow for all the fragments takes them in turn.
+        let (&fragment, &have) = self.behind.iter().min_by_key(|(_, have)| **have)?;
+        self.behind.remove(&fragment);
+        if let Some(since) = have
+            && let Some(missed) = replica.recall_since(fragment, since)
+        {
+            let change = effects.require(replica.merge(fragment, &missed))?;
+            return Some(Message::Merged { edge, sent_at: now, fragment, since, change });
+        }
         let next = have.map(|have| layout.next_round(fragment, have));
         let Some(sealed) = next.and_then(|round| replica.recall(round)) else {
-            let tensors = effects.require(replica.current(chain, fragment)?.tensors())?;
+            if now < self.rests_until {
+                self.behind.insert(fragment, have);
+                return None;
+            }
+            self.snapshot_at = Some(now);
+            let tensors =
+                effects.require(replica.current(chain, fragment)?.tensors(layout, fragment))?;
             return Some(Message::Snapshot { edge, fragment, tensors });
         };
         if sealed.seal.round < chain.metadata().marks[fragment.index()].round {
@@ -176,9 +209,16 @@ impl Child {
     ) -> Message {
         let of_no_use = self.behind.contains_key(&chain.layout().fragment_of(self.next));
         self.next = self.next + 1;
-        let remainder = if of_no_use { Remainder::Withheld } else { remainder() };
+        let remainder = if of_no_use || self.is_spared { Remainder::Withheld } else { remainder() };
         Message::Sealed { edge: self.edge, sent_at: now, seal: sealed.seal.clone(), remainder }
     }
+}
+
+/// Whether a child that lacks this seal's change does better to ask for it with those that came after.
+fn is_worth_merging(seal: &Seal, chain: &Chain) -> bool {
+    let mark = chain.metadata().marks[chain.layout().fragment_of(seal.round).index()];
+    let age_ms = chain.elapsed_ms().saturating_sub(seal.elapsed_ms);
+    seal.coarse.is_some() && mark.round > seal.round && age_ms > (LONGEST_REPLAY / MS) as u64
 }
 
 impl Children {
@@ -212,14 +252,9 @@ impl Children {
         })
     }
 
-    /// Looks at the children's links. Returns how many have sums waiting, by our count or their own,
-    /// though the child is talking to us, and how many children there are.
-    pub fn note_backlogs(
-        &mut self,
-        now: Micros,
-        period: Micros,
-        effects: &Effects,
-    ) -> (usize, usize) {
+    /// Looks at the children's links. Gives how many children have caught up, and whether sums wait for
+    /// most of those at once. The slow link is then ours, and not theirs.
+    pub fn note_backlogs(&mut self, now: Micros, effects: &Effects) -> (usize, bool) {
         let (mut waiting, mut children) = (0, 0);
         for (id, guest) in &mut self.guests {
             let Some(child) = guest.child.as_mut().filter(|child| child.in_step) else { continue };
@@ -228,13 +263,16 @@ impl Children {
             let queued = effects.backlog(Link::In(*id)).saturating_add(by_raft) >= 3;
             child.queued_at =
                 queued.then_some(now).or(child.queued_at.filter(|at| now - at < SEALS_ONLY_FOR));
-            waiting += usize::from(
-                (queued || child.report.link_need > period)
-                    && now - guest.heard_at < 3 * PING_INTERVAL,
-            );
+            let is_talking = now - guest.heard_at < 3 * PING_INTERVAL;
+            waiting += usize::from((queued || child.report.is_slow) && is_talking);
             children += 1;
         }
-        (waiting, children)
+        let is_choked = waiting >= 2 && 2 * waiting > children;
+        for (id, child) in self.iter_mut() {
+            let is_busy = effects.backlog(Link::In(id)) > 0 || child.queued_at.is_some();
+            child.is_spared = child.report.is_slow && is_busy && !is_choked;
+        }
+        (children, is_choked)
     }
 
     /// Ends an edge. If sums still wait for it, they would only clog our link, so the connection goes.

@@ -103,6 +103,9 @@ impl Relay {
         if !place.is_on_edge(peer, parcel.edge) || !in_range {
             return Ok(());
         }
+        if cx.settings().is_coarse() {
+            return Err(Rejection::Forbidden("a sum that travels outward on the coarse stream"));
+        }
         parcels::check_names(chain, peer, &parcel)?;
         let sum = parcels::unpack(chain, &parcel)?;
         self.sums.tally_from_parent(round, &sum.vector);
@@ -161,6 +164,9 @@ impl Relay {
         due: impl Fn(Round) -> bool,
         worthwhile: impl Fn(Outward) -> bool,
     ) {
+        if cx.settings().is_coarse() {
+            return;
+        }
         for (round, open) in self.sums.iter_mut().filter(|(round, _)| due(*round)) {
             let mut coding = SharedCoding::default();
             for (id, child) in self.children.iter() {
@@ -365,11 +371,11 @@ impl Relay {
 
     /// Looks at what waits for each link.
     pub fn review_load(&mut self, cx: &Context, place: Place) -> Load {
-        let (waiting, children) = self.children.note_backlogs(cx.now, place.period(), &cx.effects);
+        let (children, is_choked) = self.children.note_backlogs(cx.now, &cx.effects);
         let waits = |link| (2..u32::MAX).contains(&cx.effects.backlog(link));
         let both_ways = place.parent().is_some_and(|parent| waits(Link::Out(parent)))
             && self.children().any(|child| waits(Link::In(child)));
-        Load { children, is_choked: both_ways || waiting >= 2 && 2 * waiting > children }
+        Load { children, is_choked: is_choked || both_ways }
     }
 
     pub fn release_children(&mut self, cx: &mut Context) {

@@ -9,7 +9,7 @@ use crate::origin::Origin;
 use crate::relay::Relay;
 use crate::state::follower::Follower;
 use crate::tree::Tree;
-use crate::{Halt, Micros, Round, StationId};
+use crate::{Bottleneck, Halt, Micros, Round, StationId};
 
 /// A summary of a node's state.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -40,6 +40,9 @@ pub struct Status {
     pub voting: bool,
     /// Whether every fragment is current.
     pub whole: bool,
+    /// On the coarse stream, the fragments for which this member has yet to fetch the optimiser's state.
+    #[serde(default)]
+    pub missing_optimisers: u32,
     /// Its own updates that have had no verdict yet.
     pub waiting: u32,
     /// Its own updates whose verdicts are not final, because their seals are not stable yet.
@@ -57,6 +60,9 @@ pub struct Status {
     pub closed: bool,
     /// Why the station has halted, if it has.
     pub halted: Option<Halt>,
+    /// What part of this station cannot keep up with the run, if any.
+    #[serde(default)]
+    pub bottleneck: Option<Bottleneck>,
     /// The length of a round.
     pub period: Micros,
     /// How many stations of its branch it has heard from lately. The leader's is the whole cluster.
@@ -67,7 +73,7 @@ pub struct Status {
 }
 
 impl Status {
-    /// All but `reach`.
+    /// All but `reach` and `bottleneck`.
     pub(crate) fn new(
         cx: &Context,
         follower: &Follower,
@@ -91,6 +97,7 @@ impl Status {
             member: consensus.seat().is_some(),
             voting: consensus.seat().is_some_and(Council::is_voting),
             whole: follower.is_whole(),
+            missing_optimisers: consensus.missing_optimisers(chain) as u32,
             waiting: origin.waiting() as u32,
             unstable: origin.unstable() as u32,
             at_rest: chain.metadata().marks.iter().all(|mark| mark.at_rest),
@@ -102,6 +109,7 @@ impl Status {
             period: place.period(),
             undrained: chain.metadata().admin.undrained.clone(),
             reach: 0,
+            bottleneck: None,
         }
     }
 }

@@ -83,7 +83,7 @@ pub enum Message {
         edge: EdgeId,
         /// The fragment.
         fragment: FragmentId,
-        /// Its weights and optimiser state, as little-endian floats.
+        /// Its weights and optimiser state as little-endian floats, or its rounded weights coded.
         tensors: Vec<Bytes>,
     },
     /// From a child in a synchronous run: its branch has nothing more for this round.
@@ -104,6 +104,30 @@ pub enum Message {
     Telemetry(TelemetryMessage),
     /// From a child whose parent's seals do not follow its own. The answer is a `Correction`.
     WantMetadata,
+    /// From a parent on the coarse stream: the changes that a fragment has missed, as one.
+    Merged {
+        /// The edge.
+        edge: EdgeId,
+        /// The parent's clock, from which the child learns how fast its link is.
+        sent_at: Micros,
+        /// The fragment.
+        fragment: FragmentId,
+        /// The round that the child's copy had reached.
+        since: Round,
+        /// What takes it from there to the seals sent before this message.
+        change: Packed,
+    },
+    /// From a member of the council, on the coarse stream: it lacks the optimiser's state for a fragment.
+    WantOptimiser(FragmentId),
+    /// The answer.
+    Optimiser {
+        /// The fragment.
+        fragment: FragmentId,
+        /// The round that the state is as of.
+        round: Round,
+        /// The state, as little-endian floats. There is none if the sender lacks it too, or is busy.
+        tensors: Vec<Bytes>,
+    },
 }
 
 /// A round, a manifest and one summed vector.
@@ -129,7 +153,7 @@ pub struct Parcel {
 /// What turns an edge's tally into the sealed sum.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Remainder {
-    /// The whole sum. The tally is not used.
+    /// The whole sum, or the change on the coarse stream. The tally is not used.
     Whole(Packed),
     /// The sealed sum minus every parcel sent outward, and minus the first few sent inward.
     Beyond {
@@ -138,7 +162,8 @@ pub enum Remainder {
         /// The difference.
         rest: Packed,
     },
-    /// Nothing, because the child has said that its copy of this fragment is behind.
+    /// Nothing, because the child has said that its copy of this fragment is behind, or that its link
+    /// cannot keep up.
     Withheld,
 }
 
@@ -168,8 +193,8 @@ pub struct Report {
     pub work: WorkReport,
     /// The longest that any station waits between a round's close and its seal.
     pub longest_wait: Micros,
-    /// How much of each round the slowest trusted station's link has been measured to need.
-    pub link_need: Micros,
+    /// Whether the sender's own link cannot bring a round's sum within the round. It goes no further.
+    pub is_slow: bool,
 }
 
 /// A station's account of itself, for a station that is or might become its child.
@@ -199,20 +224,8 @@ pub struct Heartbeat {
     pub horizon: Option<(Round, Micros)>,
 }
 
-impl Remainder {
-    /// When it was sent and the bytes of its vector, if it has one.
-    pub(crate) fn load(&self, sent_at: Micros) -> Option<(Micros, usize)> {
-        match self {
-            Remainder::Whole(sum) | Remainder::Beyond { rest: sum, .. } => {
-                Some((sent_at, sum.0.len()))
-            }
-            Remainder::Withheld => None,
-        }
-    }
-}
-
 impl Report {
-    /// Takes in another branch's report, apart from its rows.
+    /// Takes in another branch's report, apart from its rows and what is only for its parent.
     pub fn merge(&mut self, other: &Report) {
         fn unite<T: Ord + Copy, K: Eq>(ours: &mut Vec<T>, theirs: &[T], key: fn(&mut T) -> K) {
             ours.extend(theirs);
@@ -223,7 +236,6 @@ impl Report {
         self.spoiled |= other.spoiled;
         self.work.merge(&other.work);
         self.longest_wait = self.longest_wait.max(other.longest_wait);
-        self.link_need = self.link_need.max(other.link_need);
         unite(&mut self.deserted, &other.deserted, |pair| *pair);
         // One place for each leaf, or one with many parents would crowd out the rest.
         unite(&mut self.adopted, &other.adopted, |(leaf, _)| *leaf);
@@ -268,6 +280,7 @@ impl Message {
             Message::Ping(_) | Message::Heartbeat(_) | Message::Attach { .. } => Lane::Control,
             Message::Want { .. }
             | Message::WantMetadata
+            | Message::WantOptimiser(_)
             | Message::Epoch(_)
             | Message::Telemetry(_) => Lane::Control,
             Message::Council(message) if !message.is_bulk() => Lane::Control,
@@ -291,11 +304,14 @@ impl Message {
                     && heartbeat.horizon.is_none_or(|(_, age)| age >= 0 && time(age))
                     && heartbeat.schedule.is_none_or(|s| time(s.at) && s.is_sane())
             }
-            Message::Telemetry(telemetry) => telemetry.is_sane(),
-            Message::Council(message) => message.load().is_none_or(|(sent_at, _)| time(sent_at)),
-            Message::Parcel(Parcel { sent_at, .. }) | Message::Sealed { sent_at, .. } => {
-                time(*sent_at)
+            Message::Want { have: Some(round), .. } | Message::Optimiser { round, .. } => {
+                round.0 < MAX_NUMBER
             }
+            Message::Telemetry(telemetry) => telemetry.is_sane(),
+            Message::Council(message) => message.sent_at().is_none_or(time),
+            Message::Parcel(Parcel { sent_at, .. })
+            | Message::Sealed { sent_at, .. }
+            | Message::Merged { sent_at, .. } => time(*sent_at),
             _ => true,
         }
     }

@@ -9,8 +9,8 @@ use bytes::Bytes;
 use common::{LEAF, LEN, SPONSOR as LEADER, genesis, start_node};
 use relaywood_optim::{Params, Sample};
 use relaywood_proto::{
-    Digest, EdgeId, Event, FragmentId, Halt, Lane, Link, MS, Message, Metadata, Micros, Node,
-    Output, Packed, Remainder, Seal, StationId, Vector,
+    Coarse, Digest, EdgeId, Event, FragmentId, Halt, Lane, Link, MS, Message, Metadata, Micros,
+    Node, Output, Packed, Remainder, Seal, StationId, Stream, Vector,
 };
 
 const NORM_BOUND: f32 = 1.0;
@@ -27,7 +27,14 @@ struct Pair {
 impl Pair {
     /// A pair that has trained for five seconds.
     fn new() -> Pair {
+        Pair::on(Stream::Full)
+    }
+
+    fn on(stream: Stream) -> Pair {
         let mut genesis = genesis();
+        genesis.settings.stream = stream;
+        let firsts = genesis.settings.first_params(&[1.0; LEN]);
+        genesis.initial = firsts.map(|params| Digest::of_params(&params)).collect();
         genesis.settings.norm_bound = NORM_BOUND;
         let nodes = [LEADER, LEAF].map(|me| start_node(genesis.clone(), me));
         let mut pair = Pair { nodes, now: 0, edge: EdgeId(0), rejected: 0 };
@@ -116,6 +123,16 @@ impl Pair {
             ..Seal::clone(chain.head().unwrap())
         };
         (Arc::new(seal), metadata)
+    }
+
+    /// A change that moves the leaf's first weight by about `distance`, and the state that it leads to.
+    fn change_by(&self, distance: f32) -> (Vector, Params) {
+        let ours = self.leaf().params(FRAGMENT).unwrap();
+        let mut change = Vector::zeros(self.leaf().chain().layout().change_len(FRAGMENT));
+        let spacing = ours.tensors()[1][0];
+        change.0[0] = (distance / spacing) as i32;
+        let state = ours.changed(&change.0, 1).unwrap();
+        (change, state)
     }
 
     fn tell_leaf(&mut self, message: Message) {
@@ -251,4 +268,37 @@ fn a_seal_that_was_in_flight_on_an_old_edge_is_ignored() {
 
     pair.send_seal(seal);
     assert_ne!((pair.leaf().chain().round(), pair.rejected), (round, rejected));
+}
+
+#[test]
+fn a_signed_change_is_taken_only_if_it_is_within_half_of_the_bound() {
+    for (distance, is_lawful) in [(0.4, true), (0.6, false)] {
+        let mut pair = Pair::on(Stream::Coarse);
+        let (before, (change, state)) = (pair.weights(), pair.change_by(distance * NORM_BOUND));
+        let (seal, mut metadata) = pair.forge(1, &state);
+        (metadata.marks[0].at_rest, metadata.marks[0].optimiser) = (false, None);
+        let coarse = Some(Coarse { change: change.digest(), optimiser: None, restarted: true });
+        let seal = Arc::new(Seal { coarse, metadata: Digest::of(&metadata), ..Seal::clone(&seal) });
+        let remainder = Remainder::Whole(change.pack());
+        pair.tell_leaf(Message::Sealed { edge: pair.edge, sent_at: pair.now, seal, remainder });
+        assert_eq!((pair.weights() != before, pair.rejected == 0), (is_lawful, is_lawful));
+    }
+}
+
+#[test]
+fn a_merged_change_must_lead_to_the_sealed_state_and_stay_within_its_seals_bounds() {
+    for (sealed, sent, is_taken) in [(4.5, 4.5, true), (5.5, 5.5, false), (4.5, 1.0, false)] {
+        let mut pair = Pair::on(Stream::Coarse);
+        let (since, change) = (pair.leaf().chain().round(), pair.change_by(sent).0.pack());
+        let (seal, metadata) = pair.forge(10, &pair.change_by(sealed).1);
+        let (edge, sent_at) = (pair.edge, pair.now);
+        pair.tell_leaf(Message::Metadata { edge, seal, metadata: Box::new(metadata) });
+        pair.tell_leaf(Message::Merged { edge, sent_at, fragment: FRAGMENT, since, change });
+        let moved_on = pair.leaf().fragment_round(FRAGMENT) > Some(since);
+        assert_eq!(
+            (moved_on, pair.weights().is_some()),
+            (is_taken, is_taken),
+            "{sent} for {sealed}"
+        );
+    }
 }

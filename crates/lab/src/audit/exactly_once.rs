@@ -1,13 +1,18 @@
 //! Promises 1 and 2: an accepted update gets one verdict, and each station carries it out once.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use relaywood_proto::{Amendment, Round, StationId, UpdateId, Verdict};
 use serde::Serialize;
 
-use super::records::{Acceptance, Progress, Record};
+use super::records::{Acceptance, NEVER, Progress, Record, Sealed};
 use super::{Check, Evidence};
+use crate::faults::Episode;
 use crate::scenario::Kind;
+
+/// How long a council waits for an absent member before it goes on with a bare majority.
+const BARE_MAJORITY_WAIT_US: u64 = 5_000_000;
 
 /// What became of the updates. All but the first and the last add up to `accepted`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
@@ -72,34 +77,48 @@ fn went_with_disk(evidence: &Evidence, id: UpdateId, update: &Acceptance) -> boo
     })
 }
 
-/// Checks that seals were abandoned only after more disks were lost than the council bears by itself,
-/// and that none of them was stable.
+/// Checks that no abandoned seal was stable, and that each went with disks that the council lost just then.
 fn check_abandoned(evidence: &Evidence, check: &mut Check) {
-    let Evidence { records, seen, .. } = evidence;
-    let mut members = BTreeSet::from_iter(evidence.founding_council);
+    let records = evidence.records;
     let all = || records.seals().chain(records.abandoned.iter().map(|seal| &**seal));
-    for amendment in all().flat_map(|seal| &seal.amendments) {
-        if let Amendment::Council(seats) = amendment {
-            members.extend(seats);
-        }
-    }
-    let erased = seen.episodes.iter().flat_map(|episode| &episode.erased_us);
-    let lost = erased.filter(|(station, _)| members.contains(&StationId(*station as u32))).count();
-    let borne = usize::from(evidence.roster.relays().take(3).count() == 3);
     for seal in &records.abandoned {
         let round = seal.round;
-        // No seal from before the term that replaced it may have called that round stable.
-        let replaced_in = records.chain.range(..=round).next_back().map(|(_, new)| new.seal.term);
+        // The history that it was part of ends where a later term's begins.
+        let is_later = |new: &&Sealed| new.seal.term > seal.term;
+        let first = records.chain.values().find(is_later);
+        let replaced_in = first.map(|new| new.seal.term);
+        let last = records.chain.values().rfind(|old| !is_later(old));
+        let gap_us = last.map_or(0, |old| old.at_us)..first.map_or(NEVER, |new| new.at_us);
         if all().filter(|one| Some(one.term) < replaced_in).any(|one| one.stable >= round) {
             check.fail(format_args!("round {round} was stable, and has been sealed again"));
-        } else if lost <= borne {
-            check.fail(format_args!(
-                "round {round} was sealed again, with {lost} of the council's disks lost"
-            ));
+        } else if !may_forget(evidence, &gap_us) {
+            check.fail(format_args!("round {round} was sealed again, though the council had it"));
         }
     }
     let count = records.abandoned.len();
     check.note = (count > 0).then(|| format!("{count} seals were abandoned"));
+}
+
+/// Whether the council lost more during `gap_us` than it bears by itself: the disks of two members, or that
+/// of one if it has never had three seats, or if a second member was waited for in vain.
+fn may_forget(evidence: &Evidence, gap_us: &Range<u64>) -> bool {
+    let mut members = BTreeSet::from_iter(evidence.founding_council);
+    let earlier = evidence.records.chain.values().filter(|sealed| sealed.at_us < gap_us.end);
+    for amendment in earlier.flat_map(|sealed| &sealed.seal.amendments) {
+        if let Amendment::Council(seats) = amendment {
+            members.extend(seats);
+        }
+    }
+    let is_member = |station: &usize| members.contains(&StationId(*station as u32));
+    let overlap_us =
+        |one: &Episode| one.end_us.min(gap_us.end).checked_sub(one.start_us.max(gap_us.start));
+    let episodes = || evidence.seen.episodes.iter().filter(|one| overlap_us(one).is_some());
+    let erased = episodes().flat_map(|episode| &episode.erased_us).map(|(station, _)| *station);
+    let lost: BTreeSet<_> = erased.filter(is_member).collect();
+    let is_another_away = episodes()
+        .filter(|episode| overlap_us(episode) >= Some(BARE_MAJORITY_WAIT_US))
+        .any(|episode| episode.targets.iter().any(|one| is_member(one) && !lost.contains(one)));
+    lost.len() > usize::from(members.len() >= 3 && !is_another_away)
 }
 
 /// Checks that the rounds have no gap, and name only real updates. Gives those that they name twice.

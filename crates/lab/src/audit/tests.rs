@@ -253,7 +253,7 @@ fn run_with_an_abandoned_seal(stable: u64, disks_lost: usize) -> Run {
     let back = Fact::Restored { round: Round(98), from: None };
     let lines = [Fact::Applied(Box::new(first)), back].map(|fact| Line { at_us, fact });
     run.lines[2].splice(4 * 98 + 2..4 * 98 + 2, lines);
-    run.strike(Kind::Rollback, 0, 20, 21).erased_us = vec![(0, 0..1); disks_lost];
+    run.strike(Kind::Rollback, 0, 9, 10).erased_us = (0..disks_lost).map(|id| (id, 0..1)).collect();
     run
 }
 
@@ -277,6 +277,20 @@ fn a_seal_may_not_be_abandoned_if_it_was_stable_or_the_disks_were_kept() {
     assert!(
         run.audit().checks.iter().any(|check| check.name == "exactly_once" && check.violations > 0)
     );
+}
+
+#[test]
+fn disks_that_were_lost_at_another_time_or_twice_over_do_not_excuse_it() {
+    let is_caught = |run: Run| run.broken().contains(&"exactly_once");
+    assert!(is_caught(run_with_an_abandoned_seal(90, 1)));
+    let mut twice = run_with_an_abandoned_seal(90, 2);
+    twice.seen.episodes[0].erased_us.fill((0, 0..1));
+    assert!(is_caught(twice));
+    for from_s in [3, 20] {
+        let mut run = run_with_an_abandoned_seal(90, 0);
+        run.strike(Kind::Rollback, 0, from_s, from_s + 1).erased_us = vec![(0, 0..1), (1, 0..1)];
+        assert!(is_caught(run), "at {from_s} s");
+    }
 }
 
 #[test]

@@ -25,6 +25,7 @@ WORK = ROOT / "target/remove-rules"
 CAUGHT_BY = SIM / "caught_by.json"
 PROTO = Path("crates/proto/src")
 FIRST_SEEDS = 200
+UNIT_TESTS = "lib"
 # A seed with many fragments costs about this many ordinary ones.
 MANY_FRAGMENTS_COST = 20
 # Rebuilding takes longer than most searches.
@@ -81,9 +82,9 @@ class Copy:
 
     def failed_tests(self, file: str, name: str) -> Iterator[tuple[Probe, str]]:
         only = [name, "--exact"] if name else []
-        target = ["-p", "relaywood-proto", f"--test={file}"]
+        target = ["-p", "relaywood-proto", "--lib" if file == UNIT_TESTS else f"--test={file}"]
         test = self.cargo("test", *target, "--", f"--test-threads={self.threads}", *only)
-        failed = re.findall(r"thread '(\w+)'.* panicked at .*\n(.*)", test.stdout)
+        failed = re.findall(r"thread '([\w:]+)'.* panicked at .*\n(.*)", test.stdout)
         if test.returncode and not failed:
             sys.exit(test.stderr)
         for one, message in sorted(failed):
@@ -109,7 +110,7 @@ class Copy:
 def probes(last_time: Probe | None, seeds: int) -> list[Probe]:
     """Where to look, cheapest first. A seed's course changes with the protocol, so one may miss."""
     tests = [*sorted(ROOT.glob("crates/proto/tests/*.rs")), *sorted(SIM.glob("tests/*.rs"))]
-    files = [path.stem for path in tests if path.stem != "seeds"]
+    files = [path.stem for path in tests if path.stem != "seeds"] + [UNIT_TESTS]
     is_gone = last_time and last_time[0] == "test" and last_time[1] not in files
     return [
         *([last_time] if last_time and not is_gone else []),

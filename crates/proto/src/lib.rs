@@ -40,6 +40,7 @@ pub use io::reason::MoveReason;
 pub use io::{Event, File, Flush, Keys, Link, Output, Rejection, Ticket, Write};
 pub use node::{Node, NodeConfig, founding_writes};
 pub use origin::view::View;
+pub use state::absent::Absent;
 pub use state::admin::{
     AdminCommand, AdminState, Change, CommandError, CommandSignature, SealedMetadata,
 };

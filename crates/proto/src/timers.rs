@@ -72,7 +72,8 @@ pub(crate) const BARE_MAJORITY_WAIT: Micros = 5 * SECOND;
 pub(crate) const CLAIM_PATIENCE: Micros = 20 * SECOND;
 /// How long a station keeps abandoned seals while the history that replaced them is not stable.
 pub(crate) const SPLIT_PATIENCE: Micros = 5 * SECOND;
-/// How long a member may be away before it is replaced. Most restarts take less.
+/// How long a member may be away before it is replaced, and any other trusted station before it ceases to
+/// count. Most restarts take less.
 pub(crate) const MEMBER_TIMEOUT: Micros = 25 * SECOND;
 /// The same, when several are away at once and the majority is wearing thin.
 pub(crate) const URGENT_MEMBER_TIMEOUT: Micros = 6 * SECOND;

@@ -2,7 +2,7 @@
 //!
 //! While the council's own disks hold, no seal may ever be abandoned. Beyond that, and when the operator
 //! founds a new council, only seals that were not stable may be. If so many disks are lost that those
-//! without a stable seal can vouch by themselves, nothing is promised, and the run is not judged further.
+//! without a stable seal can vouch by themselves, nothing is promised but that stations do not hide it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -17,7 +17,9 @@ pub(crate) const BEYOND_PROMISES: &str = "beyond the promises";
 
 #[derive(Default)]
 pub(crate) struct Branches {
-    /// Whether more has been lost than the council bears by itself.
+    /// Whether more disks have been lost than the council bears by itself.
+    pub is_overrun: bool,
+    /// Whether seals that are not stable may be abandoned.
     pub may_abandon: bool,
     /// Whether anything goes.
     pub is_unjudged: bool,
@@ -30,6 +32,8 @@ pub(crate) struct Branches {
     abandoned: BTreeMap<Digest, Sealed>,
     /// The seal that each epoch's first one stands for.
     aliases: BTreeMap<Digest, Digest>,
+    /// The founder of each epoch, by its first seal.
+    pub founders: BTreeMap<Digest, StationId>,
     /// The newest seal on each station's disk.
     pub stored: BTreeMap<StationId, Arc<Seal>>,
     losses: Vec<Loss>,
@@ -39,7 +43,6 @@ pub(crate) struct Branches {
 struct Loss {
     station: StationId,
     round: Round,
-    council: Vec<StationId>,
     held: BTreeMap<StationId, Round>,
 }
 
@@ -71,19 +74,32 @@ impl Record {
     pub(crate) fn note_loss(&mut self, station: StationId) {
         let stored = self.branches.stored.iter().filter(|(_, seal)| self.includes(seal));
         let held = stored.map(|(id, seal)| (*id, seal.round)).collect();
-        self.branches.losses.push(Loss {
-            station,
-            round: self.round(),
-            council: self.council.clone(),
-            held,
-        });
+        self.branches.losses.push(Loss { station, round: self.round(), held });
     }
 
     /// The operator has signed `last` again, as the `start` of an epoch.
-    pub(crate) fn begin_epoch(&mut self, last: Digest, start: &Seal) -> Checked {
+    pub(crate) fn begin_epoch(
+        &mut self,
+        last: Digest,
+        start: &Seal,
+        founder: StationId,
+    ) -> Checked {
         self.branches.may_abandon = true;
+        self.branches.founders.insert(start.digest(), founder);
         self.branches.aliases.insert(start.digest(), last);
         self.end_at(start.round, last)
+    }
+
+    /// A station has met a history that ends in `head`, and has not kept its own. A later term outranks the history
+    /// that was added to last, so the seals that it lacks are the abandoned ones.
+    pub(crate) fn note_switch(&mut self, head: &Seal) -> Checked {
+        let is_later = self.seals.last().is_some_and(|last| head.term > last.seal.term);
+        let is_revived = self.branches.abandoned.contains_key(&head.digest());
+        // Each epoch starts its terms afresh.
+        match is_later && is_revived && self.branches.founders.is_empty() {
+            true => self.end_at(head.round, head.digest()),
+            false => Ok(()),
+        }
     }
 
     /// Makes the record end with the seal of `round` that has this digest, which must be known.
@@ -113,7 +129,7 @@ impl Record {
         Ok(())
     }
 
-    fn check_abandonment(&self, first: Round) -> Checked {
+    fn check_abandonment(&mut self, first: Round) -> Checked {
         let fork = |detail| Err(Violation::new("no fork", detail));
         if !self.branches.may_abandon {
             return fork(format!("round {first} has two seals"));
@@ -121,10 +137,18 @@ impl Record {
         if self.branches.is_unjudged || self.branches.stable < first {
             return Ok(());
         }
-        if !self.has_lost_only_the_councils_disks() && self.was_lost(first) {
-            return Err(Violation::new(BEYOND_PROMISES, format!("round {first}")));
+        if self.is_beyond_promises(first) {
+            self.branches.is_unjudged = true;
+            return Ok(());
         }
         fork(format!("round {first} was stable, and has been sealed again"))
+    }
+
+    /// Whether so many disks have been lost that the stable `round` may go with them.
+    pub(crate) fn is_beyond_promises(&self, round: Round) -> bool {
+        self.branches.may_abandon
+            && !self.has_lost_only_the_councils_disks()
+            && self.was_lost(round)
     }
 
     /// The case that is promised outright: the founders have kept their seats, two stations or more may
@@ -134,7 +158,7 @@ impl Record {
         let is_seated = |id: &StationId| self.founders.contains(id);
         let is_the_councils =
             |loss: &Loss| is_seated(&loss.station) && self.have_sat.iter().all(is_seated);
-        self.relays.as_ref().is_some_and(|relays| relays.len() >= self.founders.len() + 2)
+        self.electorates.all.iter().all(|one| one.relays.len() >= self.founders.len() + 2)
             && 2 * pristine.len() <= self.founders.len()
             && losses.iter().all(is_the_councils)
     }
@@ -142,26 +166,15 @@ impl Record {
     /// Whether the stations whose disks lacked `round` could ever have vouched by themselves, by the rule
     /// as the docs give it, or most founders looked as if the run had never started.
     fn was_lost(&self, round: Round) -> bool {
-        let Some(relays) = &self.relays else { return true };
         let pristine = self.founders.iter().filter(|id| self.branches.pristine.contains(id));
-        let could_vouch = |Loss { council, held, .. }: &Loss| {
-            let lacks = |id: &&StationId| held.get(id) < Some(&round);
-            let lacking: Vec<_> = relays.iter().filter(lacks).collect();
-            let do_without = |council: &[StationId]| {
-                let others = relays.iter().filter(|id| !council.contains(id)).count();
-                let needed = relays.len().div_ceil(2).min(2 * others / 3 + 1).min(others);
-                lacking.iter().filter(|id| !council.contains(id)).count() >= needed
-            };
-            // An old disk remembers an old council.
-            let councils = self.seals.iter().flat_map(|sealed| &sealed.seal.amendments);
-            let mut councils = councils.filter_map(|amendment| match amendment {
-                Amendment::Council(seats) => Some(seats),
-                _ => None,
-            });
-            2 * lacking.len() > relays.len()
-                && (do_without(council)
-                    || do_without(&self.founders)
-                    || councils.any(|c| do_without(c)))
+        let all = &self.electorates.all;
+        // An old disk remembers an old electorate. Those who have the seal that ended it do not vouch there.
+        let could_vouch = |Loss { held, .. }: &Loss| {
+            all.iter().enumerate().any(|(index, old)| {
+                let ended = all[index..].iter().find(|later| !later.counts_like(old));
+                let telling = ended.map_or(round, |later| later.from.min(round));
+                old.is_vouched(|id| held.get(&id) < Some(&telling))
+            })
         };
         2 * pristine.count() > self.founders.len()
             || self.branches.losses.iter().filter(|loss| loss.round >= round).any(could_vouch)
@@ -170,7 +183,7 @@ impl Record {
     /// Works out the updates' fates and the council again.
     fn retell(&mut self) {
         self.updates.values_mut().for_each(|accepted| accepted.fate = None);
-        self.council.clone_from(&self.founders);
+        self.electorates.start_again();
         let mut amendments = self.seals.iter().flat_map(|sealed| &sealed.seal.amendments);
         if !amendments.any(|amendment| matches!(amendment, Amendment::Close { .. })) {
             self.undrained = None;

@@ -61,22 +61,23 @@ impl Disk {
         // The metadata and the log's records begin with a seal. A seal and a fragment begin with a round.
         let round_of = |record: &Bytes| postcard::from_bytes::<Round>(record).unwrap_or_default();
         let records = |file| self.durable.get(&file).into_iter().flatten();
-        let mut newest = records(File::Metadata).next().map_or(Round(0), round_of);
-        let mut awaited = newest + 1;
-        for id in layout.fragment_ids() {
-            let round = records(File::Fragment(id)).next().map(round_of)?;
-            (newest, awaited) = (newest.max(round), awaited.min(layout.next_round(id, round)));
-        }
+        let logged = File::SEALS.into_iter().flat_map(records).rev();
+        let logged: BTreeMap<_, _> = logged.map(|record| (round_of(record), record)).collect();
         let mut reached = records(File::Metadata).next();
-        // After a restart, a file may go back to rounds that it or the other has passed.
-        let mut logged: Vec<_> = File::SEALS.into_iter().flat_map(records).collect();
-        logged.sort_by_cached_key(|record| round_of(record));
-        for record in logged {
-            if round_of(record) == awaited {
-                (reached, awaited) = (Some(record), awaited + 1);
-            }
+        let mut round = reached.map_or(Round(0), round_of);
+        while let Some(record) = logged.get(&(round + 1)) {
+            (reached, round) = (Some(*record), round + 1);
         }
-        postcard::from_bytes(reached.filter(|_| awaited > newest)?).ok().map(Arc::new)
+        // Each fragment needs only its own rounds.
+        for id in layout.fragment_ids() {
+            let saved =
+                records(File::Fragment(id)).next().map(round_of).filter(|at| *at <= round)?;
+            let next = |round: &Round| Some(layout.next_round(id, *round));
+            let mut needed =
+                std::iter::successors(next(&saved), next).take_while(|at| *at <= round);
+            needed.all(|at| logged.contains_key(&at)).then_some(())?;
+        }
+        postcard::from_bytes(reached?).ok().map(Arc::new)
     }
 
     /// The bytes that `file` holds, and the writes to it that wait.

@@ -63,6 +63,8 @@ impl World {
         self.record.phase = Phase::Recovery;
         self.await_calm(progress::is_over)?;
         self.await_calm(|world| progress::has_drained(world, Micros::MAX))?;
+        let last = self.record.round();
+        self.await_calm(|world| progress::is_stable(world, last))?;
         self.record.phase = Phase::Closing;
         // A command is lost if the leader changes, so like a real operator this one tries again.
         for _ in 0..10 {

@@ -3,7 +3,7 @@
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use relaywood_proto::{
-    AdminCommand, Change, Digest, Micros, Node, SECOND, SealedMetadata, Station, StationId, Trust,
+    AdminCommand, Change, Micros, Node, SECOND, SealedMetadata, Station, StationId, Trust,
 };
 
 use crate::check::{Checked, Violation, progress};
@@ -37,15 +37,6 @@ impl Operator {
         changes_of_trust.retain(|(_, id)| scenario.liar.is_none_or(|(liar, _)| liar != *id));
         Operator { changes_of_trust, refounds: dice.random(), ..Operator::default() }
     }
-}
-
-/// The founder, its newest seal's digest, and that seal as the start of its epoch.
-fn first_seal(
-    (founder, node): (StationId, &Node),
-    accepts_loss: bool,
-) -> Option<(StationId, Digest, SealedMetadata)> {
-    let start = node.chain().sealed_metadata()?.refound(founder, accepts_loss, &OPERATOR).ok()?;
-    Some((founder, node.chain().head_digest(), start))
 }
 
 impl World {
@@ -88,19 +79,41 @@ impl World {
     }
 
     /// Does what `relaywood recover --accept-loss` would: founds a new council on the newest whole model,
-    /// even if that undoes stable seals. The run is not judged from here on.
+    /// even if that undoes stable seals. The promises do not hold from here on.
     pub fn recover_accepting_loss(&mut self) -> Checked {
-        self.stop_judging();
-        let is_fit =
-            |(id, node): &(_, &Node)| node.status().whole && node.chain().roster().may_relay(*id);
-        let fit = self.nodes().filter(is_fit);
-        let best = fit.max_by_key(|(_, node)| (node.chain().term(), node.chain().round()));
-        let start = best.and_then(|best| first_seal(best, true));
         let none = || Violation::new(progress::PROMISE, "no station has a whole model".into());
-        let (founder, last, start) = start.ok_or_else(none)?;
-        self.record.begin_epoch(last, &start.seal)?;
+        self.found_epoch(true, |_| true)?.then_some(()).ok_or_else(none)
+    }
+
+    /// The most advanced station in reach that may relay and holds the whole model.
+    pub(crate) fn fittest(
+        &self,
+        is_in_reach: impl Fn(StationId) -> bool,
+    ) -> Option<(StationId, &Node)> {
+        let fit = self.nodes().filter(|(id, node)| {
+            let roster = node.chain().metadata().commanded_roster();
+            is_in_reach(*id) && node.status().whole && roster.may_relay(*id)
+        });
+        fit.max_by_key(|(_, node)| {
+            (node.chain().metadata().admin.epoch(), node.chain().term(), node.chain().round())
+        })
+    }
+
+    /// Founds a new council on that station. Says whether there is one.
+    pub(crate) fn found_epoch(
+        &mut self,
+        accepts_loss: bool,
+        is_in_reach: impl Fn(StationId) -> bool,
+    ) -> Result<bool, Violation> {
+        let start = self.fittest(&is_in_reach).and_then(|(founder, node)| {
+            let start = node.chain().sealed_metadata()?.refound(founder, accepts_loss, &OPERATOR);
+            Some((founder, node.chain().head_digest(), start.ok()?))
+        });
+        let Some((founder, last, start)) = start else { return Ok(false) };
+        self.record.branches.is_unjudged |= accepts_loss;
+        self.record.begin_epoch(last, &start.seal, founder)?;
         self.witness(founder, Happening::Refounded)?;
-        self.announce_epoch(founder, &start, |_| true)
+        self.announce_epoch(founder, &start, is_in_reach).map(|()| true)
     }
 
     /// The operator visits every relay in reach, the founder first. The rest hear of it from those.
@@ -139,21 +152,13 @@ impl World {
 
         // The operator is told to wait for more stations if a stable seal is out of reach.
         let stable = self.record.seals.last().map(|last| last.seal.stable);
-        let fit = self.nodes().filter(|(id, node)| {
-            !is_hidden(*id) && node.status().whole && node.chain().roster().may_relay(*id)
-        });
-        let best = fit.max_by_key(|(_, node)| (node.chain().term(), node.chain().round()));
-        let start = best
-            .filter(|(_, node)| Some(node.chain().round()) >= stable)
-            .filter(|_| 3 * self.nodes().count() >= self.hosts.len() + 3)
-            .and_then(|best| first_seal(best, false));
-        let Some((founder, last, start)) = start else {
+        let best = self.fittest(|id| !is_hidden(id));
+        let may_go_on = best.is_some_and(|(_, node)| Some(node.chain().round()) >= stable)
+            && 3 * self.nodes().count() >= self.hosts.len() + 3;
+        if !(may_go_on && self.found_epoch(false, |id| !is_hidden(id))?) {
             return lost.iter().try_for_each(|id| self.start(*id));
-        };
-        self.record.begin_epoch(last, &start.seal)?;
-        self.witness(founder, Happening::Refounded)?;
+        }
         lost.iter().try_for_each(|id| self.witness(*id, Happening::DiskLost(0)))?;
-        self.announce_epoch(founder, &start, |id| !is_hidden(id))?;
         self.recover()?;
         lost.first().filter(|_| council.len() > 1).map_or(Ok(()), |id| self.start(*id))
     }

@@ -5,12 +5,13 @@ use std::ops::AddAssign;
 use std::sync::Arc;
 
 use relaywood_proto::{
-    Amendment, Entry, Event, File, Flip, FragmentId, Genesis, Halt, Layout, Micros, Node, Round,
-    Seal, StationId, Update, UpdateId, Verdict,
+    Amendment, Entry, Event, File, Flip, FragmentId, Halt, Layout, Micros, Node, Round, Seal,
+    StationId, Update, UpdateId, Verdict,
 };
 
 use crate::branches::Branches;
 use crate::check::Checked;
+use crate::electorate::Electorates;
 use crate::{Happening, Phase, Scenario};
 
 /// An update that its origin has reported durable.
@@ -54,10 +55,8 @@ pub struct Record {
     /// The stations that the closing seal gave up on, once there has been one.
     pub undrained: Option<Vec<StationId>>,
     liar: Option<StationId>,
-    pub(crate) council: Vec<StationId>,
     pub(crate) founders: Vec<StationId>,
-    /// The stations that may relay, until the operator changes the roster.
-    pub(crate) relays: Option<Vec<StationId>>,
+    pub(crate) electorates: Electorates,
     pub(crate) branches: Branches,
     pub(crate) have_sat: BTreeSet<StationId>,
     /// The fragments that bits have flipped in, each with its station and its round at the time.
@@ -67,7 +66,7 @@ pub struct Record {
 
 impl Record {
     pub(crate) fn new(scenario: &Scenario) -> Record {
-        let Genesis { council, roster, .. } = scenario.genesis();
+        let genesis = scenario.genesis();
         Record {
             layout: scenario.settings.layout.clone(),
             phase: Phase::Storm,
@@ -77,11 +76,10 @@ impl Record {
             sealed_just_now: false,
             undrained: None,
             liar: scenario.liar.map(|(liar, _)| liar),
-            have_sat: council.iter().copied().collect(),
-            founders: council.clone(),
-            council,
+            have_sat: genesis.council.iter().copied().collect(),
+            founders: genesis.council.clone(),
             flipped: BTreeSet::new(),
-            relays: Some(roster.relays().collect()),
+            electorates: Electorates::new(&genesis),
             branches: Branches::default(),
             tally: Tally { runs: 1, ..Tally::default() },
         }
@@ -104,7 +102,7 @@ impl Record {
 
     /// The council, as the seals name it.
     pub fn council(&self) -> &[StationId] {
-        &self.council
+        &self.electorates.latest().council
     }
 
     /// Whether the station lies. Nothing is promised to one that does.
@@ -167,7 +165,7 @@ impl Record {
             Happening::Event(Event::Leading(true)) => self.tally.elections += 1,
             Happening::Event(Event::Restored { from: Some(_), .. }) => self.tally.catch_ups += 1,
             Happening::Refounded => {
-                self.council = vec![station];
+                self.electorates.refound(self.round(), station);
                 self.tally.refoundings += 1;
             }
             Happening::Started => self.flipped.retain(|(id, ..)| *id != station),
@@ -206,9 +204,8 @@ impl Record {
                     self.tally.given_up += undrained.len() as u64;
                 }
                 Amendment::Council(_) => self.tally.council_changes += 1,
-                Amendment::AdminCommand(_) => {
-                    (self.tally.commands, self.relays) = (self.tally.commands + 1, None)
-                }
+                Amendment::AdminCommand(_) => self.tally.commands += 1,
+                Amendment::Absent(_) => self.tally.recounts += 1,
                 Amendment::Demote(_) => self.tally.demotions += 1,
                 _ => {}
             }
@@ -225,12 +222,16 @@ impl Record {
                 accepted.fate.get_or_insert((sealed.seal.round, entry.verdict));
             }
         }
-        for amendment in &sealed.seal.amendments {
-            if let Amendment::Council(seats) = amendment {
-                self.council.clone_from(seats);
-                self.have_sat.extend(seats);
-            }
+        if let Some(founder) = self.branches.founders.get(&sealed.seal.previous) {
+            self.electorates.refound(Round(sealed.seal.round.0 - 1), *founder);
         }
+        self.electorates.follow(&sealed.seal);
+        self.have_sat.extend(&self.electorates.latest().council);
+    }
+
+    /// The run has had to wait for its operator.
+    pub(crate) fn note_wait(&mut self) {
+        self.tally.waited = 1;
     }
 
     /// The run in numbers.
@@ -279,6 +280,8 @@ pub struct Tally {
     pub elections: u64,
     /// Changes to the council's seats.
     pub council_changes: u64,
+    /// Changes to the stations that count as absent.
+    pub recounts: u64,
     /// Relays demoted.
     pub demotions: u64,
     /// Times that a station took a neighbour's metadata instead of following the seals.
@@ -289,9 +292,9 @@ pub struct Tally {
     pub refoundings: u64,
     /// Seals that were abandoned before they were stable.
     pub abandoned: u64,
-    /// Runs that ended with the council waiting for an operator, after too many disks were lost.
+    /// Runs that went on only with the operator's help, or that not even the operator could help.
     pub waited: u64,
-    /// Runs that were not judged to their end, because they lost most copies of a stable seal.
+    /// Runs that lost most copies of a stable seal, and were then judged only on how stations took that.
     pub beyond_promises: u64,
 }
 
@@ -310,6 +313,7 @@ impl AddAssign for Tally {
         self.flips_reported += other.flips_reported;
         self.elections += other.elections;
         self.council_changes += other.council_changes;
+        self.recounts += other.recounts;
         self.demotions += other.demotions;
         self.catch_ups += other.catch_ups;
         self.commands += other.commands;

@@ -66,7 +66,7 @@ pub struct Scenario {
     pub reckless: bool,
     /// When the faults end.
     pub calm_at: Micros,
-    /// Whether one station is lost for good, once the cluster has recovered from the faults.
+    /// Whether stations are lost for good, once the cluster has recovered from the faults.
     pub bereaved: bool,
 }
 
@@ -247,7 +247,9 @@ impl Scenario {
 
     pub(crate) fn genesis(&self) -> Genesis {
         let present = |id: StationId| self.machines[id.index()].joins_at == 0;
-        let operator = self.operator.as_ref().map(|_| OPERATOR.public());
+        // A run that may need rescuing has the key too, unless that would make it stop at its planned time.
+        let may_need_one = (self.reckless || self.bereaved) && self.settings.planned_s > 1000.0;
+        let operator = (self.operator.is_some() || may_need_one).then(|| OPERATOR.public());
         // Greedy trainers make the very attack that the poisoning detector catches, to test the bound behind it.
         let poisoning_detector = !self.greedy;
         let settings = Settings { operator, poisoning_detector, ..self.settings.clone() };

@@ -1,10 +1,12 @@
 //! The simulated world, and the loop that runs it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rand::SeedableRng;
-use relaywood_proto::{File, Genesis, Micros, Node, Round, StationId, founding_writes};
+use relaywood_proto::{
+    Event, File, Genesis, Halt, Micros, Node, Round, StationId, founding_writes,
+};
 
 use crate::absence::Answers;
 use crate::agenda::{Action, Agenda};
@@ -32,6 +34,10 @@ pub struct World {
     pub(crate) ambushes: Vec<Fault>,
     /// Stations whose votes went with their disks, each with the newest round at the time.
     pub(crate) damaged: BTreeMap<StationId, Round>,
+    /// Members that have been without a log since they last voted.
+    pub(crate) emptied: BTreeSet<StationId>,
+    /// Whether faults have followed a death before the run could get over it.
+    pub(crate) is_freshly_bereaved: bool,
     pub(crate) answers: Answers,
     pub(crate) has_had_three_voters: bool,
     pub(crate) plot: Plot,
@@ -70,6 +76,8 @@ impl World {
             checkers: check::all(&scenario),
             ambushes: Vec::new(),
             damaged: BTreeMap::new(),
+            emptied: BTreeSet::new(),
+            is_freshly_bereaved: false,
             answers: Answers::default(),
             has_had_three_voters: genesis.council.len() >= 3,
             plot: Plot::default(),
@@ -92,9 +100,8 @@ impl World {
         self.scenario.sync = longest;
     }
 
-    /// Lets the run go on whatever happens, to see what stations do when no promise holds any more.
+    /// Lets the run go on as if no promise held any more, to see what stations do then.
     pub fn stop_judging(&mut self) {
-        self.checkers.clear();
         self.record.branches.is_unjudged = true;
     }
 
@@ -188,7 +195,20 @@ impl World {
             watcher(now, station, &happening);
         }
         self.watch_for_absence(station, &happening);
+        // The station that holds the history which this one has given way to, or has halted at.
+        let winner = match happening {
+            Happening::Event(Event::Abandoned { .. }) => Some(station),
+            Happening::Event(Event::Halted(Halt::Fork { peer, .. })) => Some(*peer),
+            _ => None,
+        };
+        if let Some(head) = winner.and_then(|id| self.node(id)?.chain().head().cloned()) {
+            self.emptied.insert(station);
+            self.record.note_switch(&head)?;
+        }
         self.record.enter(now, station, &happening)?;
+        if self.record.branches.is_unjudged {
+            self.checkers.retain(|checker| checker.outlasts_the_promises());
+        }
         let record = &self.record;
         self.checkers.iter_mut().try_for_each(|checker| checker.see(record, station, &happening))
     }

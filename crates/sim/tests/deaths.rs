@@ -87,3 +87,45 @@ fn a_bare_majority_first_waits_for_the_member_that_may_have_more() {
     assert!(gives_receipts_within(&mut world, 15 * SECOND));
     assert_eq!(world.record().tally().abandoned, 0);
 }
+
+/// Each of these councils needs the word of every station outside it.
+#[test]
+fn a_blackout_long_after_a_death_does_not_wait_for_the_dead() {
+    for (stations, seats, dead) in [(4, 3, 1), (4, 3, 3), (5, 3, 4), (6, 3, 1), (8, 5, 7)] {
+        let mut world = cluster(stations, seats);
+        strike(&mut world, &[dead], FOR_GOOD, RESTART);
+        wait(&mut world, 32 * SECOND);
+        strike(&mut world, &Vec::from_iter(0..stations), 500 * MS, RESTART);
+        assert!(gives_receipts_within(&mut world, 10 * SECOND), "{dead} of {stations}");
+    }
+}
+
+#[test]
+fn two_thirds_of_the_stations_may_die_one_at_a_time() {
+    let mut world = cluster(15, 3);
+    for dead in [14, 0, 13, 3, 12, 1, 11, 10, 4, 9] {
+        strike(&mut world, &[dead], FOR_GOOD, RESTART);
+        assert!(gives_receipts_within(&mut world, 32 * SECOND), "after {dead}");
+    }
+}
+
+#[test]
+fn a_station_that_ceased_to_count_does_so_again_once_it_is_back() {
+    let mut world = cluster(5, 3);
+    strike(&mut world, &[4], 32 * SECOND, RESTART);
+    wait(&mut world, 40 * SECOND);
+    assert_eq!(world.record().tally().recounts, 2);
+    strike(&mut world, &[3], FOR_GOOD, RESTART);
+    assert!(gives_receipts_within(&mut world, 10 * SECOND));
+}
+
+/// Receipts would otherwise rest on the council's disks alone.
+#[test]
+fn the_last_station_outside_the_council_is_always_waited_for() {
+    let mut world = cluster(5, 3);
+    for dead in [4, 3] {
+        strike(&mut world, &[dead], FOR_GOOD, RESTART);
+        wait(&mut world, 32 * SECOND);
+    }
+    assert!(!gives_receipts_within(&mut world, 10 * SECOND));
+}

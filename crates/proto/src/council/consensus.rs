@@ -46,9 +46,11 @@ fn testimony(follower: &Follower, promise: &Promise) -> Testimony {
     // A fragment may be of the right round in another history, and the first weights are of no term.
     let is_ours = follower.replica().behind(chain).all(|(_, round)| round.is_some());
     let reached = follower.reached().filter(|round| is_ours && *round > Round(0));
+    let (term, round) = chain.metadata().absent.changed_in;
     Testimony {
         sealed: reached.map(|round| Progress { term: chain.term(), round }).unwrap_or_default(),
         stable: chain.stable(),
+        recounted: Progress { term, round },
         promised: promise.durable_term(follower.epoch()),
     }
 }
@@ -333,7 +335,7 @@ impl Consensus {
     pub fn poll_lead(&mut self, cx: &mut Context) -> Option<bool> {
         let term = self.seat().and_then(Council::leading_term);
         (self.leader.as_ref().map(Leader::term) != term).then(|| {
-            self.leader = term.map(Leader::new);
+            self.leader = term.map(|term| Leader::new(term, cx.now));
             cx.effects.event(Event::Leading(self.leads()));
             self.leads()
         })

@@ -10,7 +10,7 @@ use crate::io::context::{Context, Place};
 use crate::relay::Relay;
 use crate::state::certificates;
 use crate::state::follower::Follower;
-use crate::timers::DRAIN_WAIT;
+use crate::timers::{DRAIN_WAIT, MEMBER_TIMEOUT};
 use crate::{AdminCommand, Amendment, Chain, Micros, Report, Round, Row, SECOND, StationId};
 
 /// What the leader asks of whoever shapes the tree. Any answers are safe.
@@ -40,6 +40,7 @@ pub(crate) struct Briefing<'a> {
 
 pub(super) struct Leader {
     term: u64,
+    since: Micros,
     /// There is none until the chain has every seal of the earlier terms.
     sealer: Option<Sealer>,
     /// After a pause, someone else may lead. That is ruled out once this round has committed.
@@ -52,9 +53,10 @@ pub(super) struct Leader {
 }
 
 impl Leader {
-    pub fn new(term: u64) -> Leader {
+    pub fn new(term: u64, now: Micros) -> Leader {
         Leader {
             term,
+            since: now,
             sealer: None,
             in_doubt_until: Round(0),
             command: None,
@@ -120,13 +122,14 @@ impl Leader {
     ) {
         let (chain, &mut Briefing { report, summary, table, .. }) =
             (follower.chain(), &mut *briefing);
-        let quorum = Quorum::new(chain.roster(), &chain.metadata().council);
+        let quorum = Quorum::new(chain.metadata(), &chain.metadata().council);
         // So many may have promised a later term that nothing of ours can become stable.
         let has_left = |row: &Row| row.epoch == follower.epoch() && row.promised > self.term;
         if !quorum.is_stable(|id| !table.get(id).is_some_and(has_left)) {
             return council.give_way(cx.now, &mut cx.effects);
         }
         let mut amendments = self.amendments(cx, council, chain, relay, briefing);
+        amendments.extend(self.absences(cx.now, table, &quorum));
         // This comes after the others, which were worked out for the roster as it was.
         amendments.extend(self.commanded_amendment(cx, chain, table));
         let Some(sealer) = &mut self.sealer else { return };
@@ -190,6 +193,26 @@ impl Leader {
             amendments.extend(change);
         }
         amendments
+    }
+
+    /// Stops counting the stations that have long been silent, and counts them again once they have the
+    /// stable round on disk.
+    fn absences(&self, now: Micros, table: &Table, quorum: &Quorum) -> Option<Amendment> {
+        let tip = self.sealer.as_ref()?.tip();
+        let absent = Some(&tip.metadata().absent).filter(|absent| absent.next.is_none())?;
+        let patience = MEMBER_TIMEOUT.max(2 * table.lifetime());
+        let is_away = |id| {
+            let heard_at = table.heard_at(id);
+            let is_back = heard_at.is_some_and(|at| now - at < table.lifetime())
+                && table.get(id).is_some_and(|row| row.durable >= tip.stable());
+            match absent.stations.contains(&id) {
+                true => !is_back,
+                false => now - heard_at.unwrap_or(self.since).max(self.since) > patience,
+            }
+        };
+        let away = quorum.absent(is_away).filter(|away| *away != absent.stations)?;
+        // A change cannot be taken back, so none is begun that those present could not complete.
+        quorum.is_stable(|id| !is_away(id)).then_some(Amendment::Absent(away))
     }
 
     /// The operator's command, or else the close of the run if that has come.
@@ -292,7 +315,7 @@ mod tests {
                 need: 0,
             };
             table.keep(0, row);
-            let quorum = Quorum::new(chain.roster(), &chain.metadata().council);
+            let quorum = Quorum::new(chain.metadata(), &chain.metadata().council);
             stable_round(&chain, &table, &quorum, 5, Round(1)).0
         };
         assert_eq!([stable(5, 0), stable(5, 5), stable(5, 6), stable(4, 0)], [9, 9, 0, 0]);

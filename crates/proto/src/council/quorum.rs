@@ -1,54 +1,71 @@
 //! How many stations make a seal stable, and how many must vouch for a council that has restarted.
 //!
-//! Both are majorities of the stations that may relay. But the members' word may be that of an old disk,
-//! so the two sets must also share a station *outside* the council.
+//! Both are majorities of the stations that may relay, less any that are [absent](crate::Absent). But the
+//! members' word may be that of an old disk, so the two sets must also share a station *outside* the council.
 
-use crate::{Metadata, Roster, Round, StationId};
+use std::collections::BTreeSet;
+
+use crate::{Metadata, Round, StationId};
 
 #[derive(Default)]
 pub(crate) struct Quorum {
     inside: Vec<StationId>,
     /// The fastest link first.
     outside: Vec<StationId>,
+    /// Those of them that are not absent. While that changes there are two lists, and each must agree.
+    counted: Vec<Vec<StationId>>,
 }
 
 impl Quorum {
-    pub fn new(roster: &Roster, council: &[StationId]) -> Quorum {
+    pub fn new(metadata: &Metadata, council: &[StationId]) -> Quorum {
+        let roster = &metadata.roster;
         let relays = roster.by_link().into_iter().filter(|id| roster.may_relay(*id));
         let (inside, outside) = relays.partition(|id| council.contains(id));
-        Quorum { inside, outside }
+        Quorum::of(inside, outside, metadata.absent.sets())
     }
 
-    #[cfg(test)]
-    pub fn of_council_alone(council: &[StationId]) -> Quorum {
-        Quorum { inside: council.to_vec(), outside: Vec::new() }
-    }
-
-    pub fn inside(&self) -> &[StationId] {
-        &self.inside
+    pub fn of<'a>(
+        inside: Vec<StationId>,
+        outside: Vec<StationId>,
+        absent: impl IntoIterator<Item = &'a BTreeSet<StationId>>,
+    ) -> Quorum {
+        let without = |absent: &BTreeSet<_>| {
+            outside.iter().copied().filter(|id| !absent.contains(id)).collect()
+        };
+        Quorum { counted: absent.into_iter().map(without).collect(), inside, outside }
     }
 
     pub fn outside(&self) -> &[StationId] {
         &self.outside
     }
 
-    /// How many stations outside the council must have a stable seal. In all but a small run, every
-    /// majority has that many. If there is only one, the run must be able to do without it.
-    fn holders_outside(&self) -> usize {
-        let others = self.outside.len();
-        if others < 2 { 0 } else { others.div_ceil(3) }
+    /// Whether no station outside the council counts, or soon will.
+    pub fn is_council_alone(&self) -> bool {
+        self.counted.iter().any(Vec::is_empty)
     }
 
-    fn is_met(&self, needed_outside: usize, counts: impl Fn(StationId) -> bool) -> bool {
+    /// How many of so many `others` outside the council must have a stable seal. In all but a small run,
+    /// every majority has that many. If the roster has only one, the run must be able to do without it.
+    fn holders_outside(&self, others: usize) -> usize {
+        if self.outside.len() < 2 { 0 } else { others.div_ceil(3) }
+    }
+
+    fn is_met(
+        &self,
+        needed_outside: impl Fn(usize) -> usize,
+        counts: impl Fn(StationId) -> bool,
+    ) -> bool {
         let count = |ids: &[StationId]| ids.iter().filter(|id| counts(**id)).count();
-        let outside = count(&self.outside);
-        outside >= needed_outside
-            && 2 * (outside + count(&self.inside)) > self.inside.len() + self.outside.len()
+        self.counted.iter().all(|others| {
+            let outside = count(others);
+            outside >= needed_outside(others.len())
+                && 2 * (outside + count(&self.inside)) > self.inside.len() + others.len()
+        })
     }
 
     /// Whether a seal is stable, given who has it on disk.
     pub fn is_stable(&self, holds: impl Fn(StationId) -> bool) -> bool {
-        self.is_met(self.holders_outside(), holds)
+        self.is_met(|others| self.holders_outside(others), holds)
     }
 
     /// The newest stable round, given how far each station's disk has come.
@@ -63,17 +80,29 @@ impl Quorum {
 
     /// Whether those who vouch include a holder of every stable seal.
     pub fn is_vouched(&self, vouches: impl Fn(StationId) -> bool) -> bool {
-        let (others, majority) =
-            (self.outside.len(), (self.inside.len() + self.outside.len()) / 2 + 1);
-        let holders = self.holders_outside().max(majority.saturating_sub(self.inside.len()));
-        self.is_met((others + 1 - holders.max(1)).min(others), vouches)
+        let needed_outside = |others: usize| {
+            let majority = (self.inside.len() + others) / 2 + 1;
+            let holders =
+                self.holders_outside(others).max(majority.saturating_sub(self.inside.len()));
+            (others + 1 - holders.max(1)).min(others)
+        };
+        self.is_met(needed_outside, vouches)
+    }
+
+    /// The stations to leave out of the count from now on: those outside the council that are `away`.
+    ///
+    /// That must leave one, unless the roster has no other. Receipts would otherwise rest on the council's
+    /// disks alone.
+    pub fn absent(&self, away: impl Fn(StationId) -> bool) -> Option<BTreeSet<StationId>> {
+        let absent: BTreeSet<_> = self.outside.iter().copied().filter(|id| away(*id)).collect();
+        (absent.len() < self.outside.len().max(2)).then_some(absent)
     }
 }
 
 impl Metadata {
     /// Whether a seal would be stable, if just these stations had it on disk.
     pub fn is_stable_among(&self, holds: impl Fn(StationId) -> bool) -> bool {
-        Quorum::new(&self.roster, &self.council).is_stable(holds)
+        Quorum::new(self, &self.council).is_stable(holds)
     }
 }
 
@@ -87,7 +116,7 @@ mod tests {
         {
             let ids = |range: std::ops::Range<u32>| range.map(StationId).collect();
             let all = seats + others;
-            let quorum = Quorum { inside: ids(0..seats), outside: ids(seats..all) };
+            let quorum = Quorum::of(ids(0..seats), ids(seats..all), [&BTreeSet::new()]);
             // The whole council is in both sets, which take the others from opposite ends.
             let holders = (0..=others).find(|n| quorum.is_stable(|id| id.0 < seats + n));
             let vouchers =
@@ -95,5 +124,27 @@ mod tests {
             assert_eq!(holders.unwrap() + vouchers.unwrap(), others + 1, "{seats} and {others}");
             assert!(holders < Some(others), "one dead station would stop all receipts");
         }
+    }
+
+    #[test]
+    fn while_the_absent_change_a_quorum_must_hold_with_both_sets() {
+        let ids = |range: std::ops::Range<u32>| range.map(StationId).collect::<Vec<_>>();
+        let (none, two) = (BTreeSet::new(), BTreeSet::from_iter(ids(5..7)));
+        let quorum = |sets: &[&BTreeSet<_>]| Quorum::of(ids(0..3), ids(3..7), sets.to_vec());
+        let verdicts = |holders: &[u32]| {
+            [&[&none][..], &[&none, &two], &[&two]]
+                .map(|sets| quorum(sets).is_stable(|id| holders.contains(&id.0)))
+        };
+        assert_eq!(verdicts(&[0, 1, 5, 6]), [true, false, false]);
+        assert_eq!(verdicts(&[0, 1, 3]), [false, false, true]);
+        assert_eq!(verdicts(&[0, 1, 3, 4]), [true; 3]);
+    }
+
+    #[test]
+    fn the_last_of_several_stations_outside_the_council_always_counts() {
+        let ids = |range: std::ops::Range<u32>| range.map(StationId).collect::<Vec<_>>();
+        let quorum = |all| Quorum::of(ids(0..3), ids(3..all), [&BTreeSet::new()]);
+        assert_eq!(quorum(5).absent(|_| true), None);
+        assert_eq!(quorum(4).absent(|_| true), Some([StationId(3)].into()));
     }
 }

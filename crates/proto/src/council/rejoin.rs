@@ -22,7 +22,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::log::{FOUNDING, fresh_log};
 use super::wire::{Base, Body, Position, Progress, Standing};
 use super::witnesses::Witnesses;
-use super::{Circumstances, Council, CouncilMessage, send};
+use super::{Circumstances, Council, CouncilMessage, Quorum, send};
 use crate::io::effects::Effects;
 use crate::state::seal::TERM_LEAP;
 use crate::timers::{BARE_MAJORITY_WAIT, CLAIM_PATIENCE, PING_INTERVAL, WITNESS_WAIT};
@@ -54,6 +54,8 @@ pub(super) struct Inquiry {
     /// When the inquiry began, or last heard of a leader.
     leaderless_since: Micros,
     answers: BTreeMap<StationId, Standing>,
+    /// When each of those came.
+    heard_at: BTreeMap<StationId, Micros>,
     witnesses: Witnesses,
     /// The witnesses that are being asked just now.
     calling: Vec<StationId>,
@@ -90,6 +92,7 @@ impl Inquiry {
             asked_at: None,
             leaderless_since: now,
             answers: BTreeMap::new(),
+            heard_at: BTreeMap::new(),
             witnesses: Witnesses::default(),
             calling: Vec::new(),
             donors: Vec::new(),
@@ -107,6 +110,7 @@ impl Inquiry {
         }
         self.witnesses.note(from, standing.testimony);
         self.answers.insert(from, standing);
+        self.heard_at.insert(from, now);
     }
 
     /// The voters according to whoever knows most. Those in our own log may have been replaced since.
@@ -154,16 +158,16 @@ impl Inquiry {
             voters.iter().filter_map(|id| self.answers.get(id)).filter(counts).collect();
         let logs = answers.iter().filter(|standing| standing.last.is_some()).count();
         let majority = voters.len() / 2 + 1;
-        let waited = now - self.leaderless_since;
-        let has_waited = waited > grace;
-        let suffices = if self.witnesses.are_none() {
-            // With nobody outside the council, an empty disk is made up for only by a seat's log.
-            let seats = self.witnesses.quorum.inside().iter().filter_map(|id| self.answers.get(id));
-            let all_logs = seats.filter(counts).filter(|one| one.last.is_some()).count();
-            answers.len() == voters.len() && logs.max(all_logs) >= majority
-        } else {
-            answers.len() == voters.len().max(1)
-                || answers.len() >= majority && waited > grace.max(BARE_MAJORITY_WAIT)
+        let has_waited = now - self.leaderless_since > grace;
+        let is_counted_or_silent = |id: &StationId| {
+            let heard_at = self.heard_at.get(id).map_or(self.leaderless_since, |at| *at);
+            self.answers.get(id).filter(counts).is_some()
+                || now - heard_at.max(self.leaderless_since) > grace.max(BARE_MAJORITY_WAIT)
+        };
+        // Empty disks and absent members can be made up for only by stations outside the council.
+        let suffices = match self.witnesses.are_none() {
+            true => answers.len() == voters.len() && logs >= majority,
+            false => answers.len() >= majority && voters.iter().all(is_counted_or_silent),
         };
         let highest = answers.into_iter().max_by_key(|standing| standing.last).cloned();
         let highest = highest.filter(|_| suffices || logs > majority && has_waited);
@@ -194,8 +198,10 @@ impl Inquiry {
         let is_logged = highest.covers(in_hand);
         if claimed > in_hand || !is_logged {
             self.donors = self.witnesses.donors(now, claimed);
+        } else if self.witnesses.recounted() > ours {
+            self.donors = self.witnesses.donors(now, self.witnesses.recounted());
         }
-        let is_vouched = self.witnesses.vouch_for(self.raise_to, in_hand)
+        let is_vouched = self.witnesses.vouch_for(self.raise_to, in_hand, ours)
             || is_founding && highest.covers(claimed);
         // Most disks may have lost a stable seal. Only the operator may give up on it.
         let lacks_stable =
@@ -373,10 +379,15 @@ impl Council {
             true => inquiry.latest_voters(),
             false => around.seats.to_vec(),
         };
-        // A member that has lost its vote for want of a successor is no witness outside the council.
-        let roster = around.chain.roster();
-        let keeps_seat = voters.len() > 1 && roster.relays().all(|id| around.seats.contains(&id));
-        inquiry.witnesses.summon(roster, if keeps_seat { around.seats } else { &voters });
+        // A member that has lost its vote for want of a successor is a witness only if it answers.
+        let metadata = around.chain.metadata();
+        let is_silent = |id| !voters.contains(id) && !inquiry.answers.contains_key(id);
+        let keeps_seat = voters.len() > 1
+            && around.seats.iter().any(is_silent)
+            && Quorum::new(metadata, around.seats).is_council_alone();
+        inquiry.witnesses.summon(metadata, if keeps_seat { around.seats } else { &voters });
+        // The term was chosen on the word of a quorum that may be none any more.
+        inquiry.is_unused &= around.testimony.recounted <= inquiry.raised.1;
         // A recruit must not raise the terms of a council that it is no part of yet.
         if !members.members().chain(voters.iter().copied()).any(|id| id == self.me) {
             voters.clear();
@@ -425,7 +436,7 @@ impl Council {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::council::{Quorum, Testimony};
+    use crate::council::Testimony;
 
     fn floor_from(logs: &[Option<u64>], voters: u32) -> Option<u64> {
         floor_with(logs, voters, |_| {})
@@ -435,7 +446,7 @@ mod tests {
     fn floor_with(logs: &[Option<u64>], voters: u32, amend: fn(&mut Testimony)) -> Option<u64> {
         let voters: Vec<_> = (0..voters).map(StationId).collect();
         let mut inquiry = Inquiry::new(0, 0);
-        inquiry.witnesses.quorum = Quorum::of_council_alone(&voters);
+        inquiry.witnesses.quorum = Quorum::of(voters.clone(), Vec::new(), [&BTreeSet::new()]);
         let mut ask = || {
             for (id, index) in voters.iter().zip(logs) {
                 let last = index.map(|index| Position { term: 1, index });
@@ -467,6 +478,11 @@ mod tests {
     #[test]
     fn no_log_will_do_that_lacks_a_round_which_is_known_to_be_stable() {
         assert_eq!(floor_with(&[Some(9); 3], 3, |testimony| testimony.stable = Round(1)), None);
+    }
+
+    #[test]
+    fn a_station_that_knows_of_a_later_change_to_who_counts_does_not_vouch() {
+        assert_eq!(floor_with(&[Some(9); 3], 3, |testimony| testimony.recounted.term = 1), None);
     }
 
     #[test]

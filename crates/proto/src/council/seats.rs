@@ -9,6 +9,7 @@
 
 use std::collections::BTreeMap;
 
+use super::Quorum;
 use super::raft::Raft;
 use super::wire::{Base, SeatChange};
 use crate::timers::{MEMBER_TIMEOUT, URGENT_MEMBER_TIMEOUT};
@@ -154,7 +155,7 @@ impl Watch {
                 && (members.voters.len() > 3 || !has_successor())
         };
         let has_no_spare =
-            seats.len() <= size && tip.roster().relays().all(|id| seats.contains(&id));
+            seats.len() <= size && Quorum::new(tip.metadata(), seats).is_council_alone();
         let may_go = |id: &StationId| match leaving.contains_key(id) {
             true => is_full || !votes(id) || can_spare(id),
             false => is_full || !votes(id) && !has_no_spare,

@@ -186,6 +186,11 @@ impl Table {
         self.rows.get(&station).map(|(row, _)| row)
     }
 
+    /// When that row arrived.
+    pub fn heard_at(&self, station: StationId) -> Option<Micros> {
+        self.rows.get(&station).map(|(_, at)| *at)
+    }
+
     /// The rows that have arrived lately. Some may be of stations that have left the roster since.
     pub fn present(&self, now: Micros) -> impl Iterator<Item = &Row> {
         self.rows.values().filter(move |(_, at)| now - at < self.lifetime()).map(|(row, _)| row)

@@ -74,6 +74,8 @@ pub(crate) struct Testimony {
     pub sealed: Progress,
     /// The newest round that it knows to be stable.
     pub stable: Round,
+    /// The last seal that it knows to have changed which stations count.
+    pub recounted: Progress,
     /// The term that it has promised on disk.
     pub promised: u64,
 }

@@ -11,7 +11,7 @@ use super::quorum::Quorum;
 use super::wire::{Progress, Testimony};
 use crate::config::{DONORS, FIRST_WITNESSES, WITNESSES_AT_ONCE};
 use crate::timers::WITNESS_TURN;
-use crate::{Micros, Roster, Round, StationId};
+use crate::{Metadata, Micros, Round, StationId};
 
 #[derive(Default)]
 pub(super) struct Witnesses {
@@ -31,9 +31,9 @@ fn in_turn(now: Micros, mut ids: Vec<StationId>, count: usize) -> Vec<StationId>
 }
 
 impl Witnesses {
-    pub fn summon(&mut self, roster: &Roster, voters: &[StationId]) {
-        self.quorum = Quorum::new(roster, voters);
-        self.testimony.retain(|id, _| roster.may_relay(*id));
+    pub fn summon(&mut self, metadata: &Metadata, voters: &[StationId]) {
+        self.quorum = Quorum::new(metadata, voters);
+        self.testimony.retain(|id, _| metadata.roster.may_relay(*id));
     }
 
     pub fn note(&mut self, from: StationId, testimony: Testimony) {
@@ -47,7 +47,7 @@ impl Witnesses {
     }
 
     pub fn are_none(&self) -> bool {
-        self.quorum.outside().is_empty()
+        self.quorum.is_council_alone()
     }
 
     /// Those to ask now, out of `all` or of the first few: any that has not promised `term` yet.
@@ -79,6 +79,11 @@ impl Witnesses {
         self.testimony.values().map(|one| one.stable).max().unwrap_or_default()
     }
 
+    /// The last change to who counts that any knows of.
+    pub fn recounted(&self) -> Progress {
+        self.testimony.values().map(|one| one.recounted).max().unwrap_or_default()
+    }
+
     /// Some of the stations that have come as far as `progress`.
     pub fn donors(&self, now: Micros, progress: Progress) -> Vec<StationId> {
         let far_enough = self.testimony.iter().filter(|(_, theirs)| theirs.sealed >= progress);
@@ -90,9 +95,12 @@ impl Witnesses {
         self.quorum.is_vouched(|id| self.testimony.contains_key(&id))
     }
 
-    /// Whether enough stations have promised `term`, and have nothing newer than `progress`.
-    pub fn vouch_for(&self, term: u64, progress: Progress) -> bool {
-        let vouches = |one: &Testimony| one.promised >= term && one.sealed <= progress;
+    /// Whether enough stations have promised `term`, and have nothing newer than `progress`. We count them
+    /// by metadata that goes as far as `ours`, so they must know of no later change to who counts.
+    pub fn vouch_for(&self, term: u64, progress: Progress, ours: Progress) -> bool {
+        let vouches = |one: &Testimony| {
+            one.promised >= term && one.sealed <= progress && one.recounted <= ours
+        };
         self.quorum.is_vouched(|id| self.testimony.get(&id).is_some_and(vouches))
     }
 }

@@ -228,6 +228,8 @@ impl Metadata {
             Change::Finish { at_s } => self.admin.finish_at_s = Some(*at_s),
             Change::Refound { founder, accepts_loss } => {
                 self.council = vec![*founder];
+                // Each epoch starts its terms afresh.
+                self.absent.changed_in = Default::default();
                 if *accepts_loss {
                     self.admin.loss_accepted_in = command.signature.epoch;
                 }

@@ -8,9 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::config::{LEAF_SPANS, MAX_LEAF_SPANS, MAX_WINDOW, MS_PER_LEAF_SPAN};
 use crate::{
-    AdminState, Amendment, Certificate, Certificates, Change, Corruption, Digest, Entry, Genesis,
-    Keys, Layout, Ledger, Rejection, Roster, Round, RoundParams, Seal, SealedMetadata, Settings,
-    Span, Sponsors, StationId, UpdateId,
+    Absent, AdminState, Amendment, Certificate, Certificates, Change, Corruption, Digest, Entry,
+    Genesis, Keys, Layout, Ledger, Rejection, Roster, Round, RoundParams, Seal, SealedMetadata,
+    Settings, Span, Sponsors, StationId, UpdateId,
 };
 
 /// Where a fragment stands.
@@ -44,6 +44,8 @@ pub struct Metadata {
     pub council: Vec<StationId>,
     /// The stations that have ever been among those, each with the proof of it.
     pub certificates: Certificates,
+    /// Trusted stations that the run no longer waits for.
+    pub absent: Absent,
     /// Stations that the plan keeps as leaves for now.
     pub demoted: BTreeSet<StationId>,
     /// Stations whose parcels are dropped for now.
@@ -84,6 +86,7 @@ impl Chain {
             roster: Arc::new(genesis.roster.clone()),
             council: genesis.council.clone(),
             certificates: genesis.council.iter().map(|id| (*id, Certificate::default())).collect(),
+            absent: Absent::default(),
             demoted: BTreeSet::new(),
             quarantined: BTreeSet::new(),
             round_params: Vec::new(),
@@ -332,8 +335,11 @@ impl Chain {
         let optimiser = seal.coarse.and_then(|coarse| coarse.optimiser?.0.first_chunk().copied());
         let at_rest = seal.step.is_none() && seal.state == mark.state;
         *mark = Mark { round: seal.round, state: seal.state, optimiser, progress, at_rest };
+        metadata.absent.follow(seal);
+        let roster = metadata.roster.clone();
         for amendment in &seal.amendments {
             match amendment {
+                Amendment::Absent(stations) => metadata.absent.announce(seal, stations),
                 Amendment::RoundParams(round_params) => {
                     metadata.round_params.push((offered_up_to + 1, *round_params))
                 }
@@ -369,6 +375,10 @@ impl Chain {
                 }
                 Amendment::Alarm => metadata.sponsors.raise_alarm(seal.round),
             }
+        }
+        if !Arc::ptr_eq(&roster, &metadata.roster) && !roster.relays().eq(metadata.roster.relays())
+        {
+            metadata.absent.note_change(seal);
         }
         while metadata.round_params.get(1).is_some_and(|(first, _)| *first <= seal.round + 1) {
             metadata.round_params.remove(0);

@@ -1,5 +1,6 @@
 //! Safety: what follows from the seals alone, and how it is checked and kept on disk.
 
+pub(crate) mod absent;
 pub(crate) mod admin;
 pub(crate) mod bound;
 pub(crate) mod certificates;

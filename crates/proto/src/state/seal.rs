@@ -1,5 +1,7 @@
 //! A round's final word.
 
+use std::collections::BTreeSet;
+
 use relaywood_optim::Step;
 use serde::{Deserialize, Serialize};
 
@@ -39,6 +41,8 @@ pub enum Amendment {
     },
     /// A partly trusted station has spoiled a sum, so for a while each is tied to its sponsor.
     Alarm,
+    /// The stations that are to be [left out of the count](crate::Absent), once this seal is stable.
+    Absent(BTreeSet<StationId>),
     /// An order of the operator's.
     AdminCommand(Box<AdminCommand>),
     /// Training is over, and the model is final.

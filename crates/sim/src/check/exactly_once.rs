@@ -49,7 +49,13 @@ impl Checker for ExactlyOnce {
             Happening::Event(Event::Accepted(update)) => self.accept(station, update)?,
             Happening::Event(Event::Recovered(update)) => {
                 let id = update.id;
-                require!(record.updates[&id].update == *update, "{id} changed on the disk");
+                let (accepted, len) =
+                    (&record.updates[&id].update, record.layout.len(update.fragment));
+                // The code has spare bits, which may flip and change no value.
+                let is_same = *accepted
+                    == Update { values: accepted.values.clone(), ..update.clone() }
+                    && accepted.values.unpack(len) == update.values.unpack(len);
+                require!(is_same, "{id} changed on the disk");
             }
             Happening::Event(Event::Settled { id, outcome, .. }) => {
                 let fate = record.updates.get(id).and_then(|accepted| accepted.fate);

@@ -6,6 +6,7 @@ mod close;
 mod cut_off;
 mod exactly_once;
 mod flips;
+mod forks;
 mod honest;
 mod norm_bound;
 pub(crate) mod progress;
@@ -68,6 +69,11 @@ pub(crate) trait Checker {
     fn finish(&mut self, _record: &Record) -> Checked {
         Ok(())
     }
+
+    /// Whether it still applies once so many disks are lost that the promises do not.
+    fn outlasts_the_promises(&self) -> bool {
+        false
+    }
 }
 
 pub(crate) fn all(scenario: &Scenario) -> Vec<Box<dyn Checker>> {
@@ -85,6 +91,7 @@ pub(crate) fn all(scenario: &Scenario) -> Vec<Box<dyn Checker>> {
         Box::new(bounded::Bounded::new(scenario)),
         Box::new(checkpoints::Checkpoints::new(scenario)),
         Box::new(flips::Flips::default()),
+        Box::new(forks::Forks::default()),
         Box::new(honest::Honest::new(scenario)),
     ]
 }

@@ -61,6 +61,28 @@ pub fn has_drained(world: &World, time: Micros) -> Checked {
     Ok(())
 }
 
+/// `round` has become stable, unless too few of the stations that count are left for that.
+pub fn is_stable(world: &World, round: Round) -> Checked {
+    let record = world.record();
+    let may_be = record.electorates.latest().is_stable(|id| world.node(id).is_some());
+    let stable = record.seals.last().map_or(Round(0), |sealed| sealed.seal.stable);
+    require!(!may_be || stable >= round, "nothing is stable after round {stable}");
+    Ok(())
+}
+
+/// If anyone leads, every station has halted or has come to that leader's term.
+pub fn is_united(world: &World) -> Checked {
+    let term = |node: &Node| (node.chain().metadata().admin.epoch(), node.chain().term());
+    let leaders = world.nodes().filter(|(_, node)| node.status().leading);
+    let Some(latest) = leaders.map(|(_, node)| term(node)).max() else { return Ok(()) };
+    for (id, node) in world.honest_nodes() {
+        let status = node.status();
+        let is_astray = term(node) != latest && status.rooted && status.whole;
+        require!(!is_astray || status.halted.is_some(), "station {id} trains on another history");
+    }
+    Ok(())
+}
+
 /// Every member of the council that runs can vote again.
 pub fn has_whole_council(world: &World) -> Checked {
     for &member in world.record().council() {

@@ -1,4 +1,5 @@
-//! A seal calls a round stable only when most of the stations that may relay have had it on disk.
+//! A seal calls a round stable only when most of the stations that count have had it on disk, with a third
+//! of those outside the council.
 
 use std::collections::BTreeMap;
 
@@ -21,15 +22,16 @@ impl Checker for Stable {
             let newest = self.stored.entry(station).or_default();
             *newest = seal.round.max(*newest);
         }
-        let Some((sealed, relays)) = record.fresh_seal().zip(record.relays.as_ref()) else {
+        let Some(stable) = record.fresh_seal().map(|sealed| sealed.seal.stable) else {
             return Ok(());
         };
-        let stable = sealed.seal.stable;
-        let holds = |id: &&StationId| self.stored.get(id).copied().unwrap_or_default() >= stable;
-        let holders = relays.iter().filter(holds).count();
+        let before = record.seals.iter().nth_back(1).map_or(Round(0), |last| last.seal.stable);
+        let holds = |id| self.stored.get(&id).copied().unwrap_or_default() >= stable;
+        // The leader counts by the newest seal that has committed, which is that round's or a later one.
+        let is_stable = || record.electorates.since(stable).iter().any(|one| one.is_stable(holds));
         require!(
-            2 * holders > relays.len(),
-            "only {holders} stations have the stable round {stable}"
+            stable <= before || is_stable(),
+            "too few stations have the stable round {stable}"
         );
         Ok(())
     }

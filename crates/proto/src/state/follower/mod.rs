@@ -54,7 +54,10 @@ impl Applied {
         self.seal.amendments.iter().any(|amendment| {
             !matches!(
                 amendment,
-                Amendment::RoundParams(_) | Amendment::Sponsor { .. } | Amendment::Alarm
+                Amendment::RoundParams(_)
+                    | Amendment::Sponsor { .. }
+                    | Amendment::Alarm
+                    | Amendment::Absent(_)
             )
         })
     }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::raft::raft_id;
-use super::wire::{Base, Entry, Position, Purpose};
+use super::wire::{Base, Entry, Position, Progress, Purpose};
 use crate::config::SCRUB_BYTES;
 use crate::io::effects::Effects;
 use crate::state::flips::flipped;
@@ -121,6 +121,15 @@ impl Log {
             _ => None,
         };
         unapplied.rev().find_map(round).unwrap_or(self.applied.round)
+    }
+
+    /// The entry with that seal, if it is not known to be committed. A term has one seal for each round.
+    pub fn uncommitted_seal(&self, seal: Progress) -> Option<Position> {
+        let mut entries = (self.hard.commit + 1..=self.last().index).filter_map(|at| self.get(at));
+        let is_it = |one: &&Entry| {
+            (one.position.term, one.purpose) == (seal.term, Purpose::Seal(seal.round))
+        };
+        entries.find(is_it).map(|entry| entry.position)
     }
 
     /// The voters as of the last entry, committed or not.

@@ -397,6 +397,11 @@ impl Council {
         // The voters that another log names may be strangers to ours.
         inquiry.calling.extend(voters.iter().filter(|id| !around.seats.contains(id)));
         inquiry.calling.retain(|id| *id != self.me);
+        // A seal that a witness has applied has committed, and its witness may be unable to pass it on.
+        let recounted = Some(inquiry.witnesses.recounted()).filter(|theirs| *theirs > ours);
+        if let Some(entry) = recounted.and_then(|seal| self.raft.log().uncommitted_seal(seal)) {
+            self.raft.learn_commit(entry);
+        }
         match finding {
             Some(Finding::Floor(floor)) => {
                 self.rejoin = Rejoin::Behind { floor, admitted: false, since: now };

@@ -84,6 +84,9 @@ pub(super) enum Move {
 #[derive(Default)]
 pub(super) struct Watch {
     seats: BTreeMap<StationId, Seat>,
+    reviewed_at: Option<Micros>,
+    /// Since when the leader has been sealing without a break. Its own pause is nobody else's silence.
+    steady_since: Micros,
 }
 
 struct Seat {
@@ -124,6 +127,9 @@ impl Watch {
             seat.matched = matched;
         }
         let ten_rounds = 10 * Micros::from(tip.head()?.period_us);
+        if self.reviewed_at.replace(now).is_none_or(|at| now - at > ten_rounds.max(2 * SECOND)) {
+            self.steady_since = now;
+        }
         let is_away = |seat: &&Seat| now - seat.well_at > URGENT_MEMBER_TIMEOUT.max(ten_rounds);
         let hurry = self.seats.values().filter(is_away).count() > 1;
         let gone = if hurry { URGENT_MEMBER_TIMEOUT } else { MEMBER_TIMEOUT }.max(ten_rounds);
@@ -158,7 +164,7 @@ impl Watch {
             seats.len() <= size && Quorum::new(tip.metadata(), seats).is_council_alone();
         let may_go = |id: &StationId| match leaving.contains_key(id) {
             true => is_full || !votes(id) || can_spare(id),
-            false => is_full || !votes(id) && !has_no_spare,
+            false => is_full || !(votes(id) || has_no_spare && members.learners.contains(id)),
         };
         let replaced = lost.iter().find(|id| may_go(id) && **id != me);
         // A member that came back too late to stop its replacement leaves one seat too many.
@@ -171,7 +177,12 @@ impl Watch {
             let others = seats.iter().copied().filter(|seat| *seat != id);
             return Some(Move::Metadata(Amendment::Council(others.collect())));
         }
-        let is_absent = |id: &&StationId| **id != me && is_away(&&self.seats[id]) && can_spare(id);
+        let is_absent = |id: &&StationId| {
+            let heard_at = self.seats[id].heard_at.unwrap_or(self.steady_since);
+            now - heard_at.max(self.steady_since) > URGENT_MEMBER_TIMEOUT
+                && **id != me
+                && can_spare(id)
+        };
         if let Some(&id) = members.voters.iter().filter(|id| seats.contains(id)).find(is_absent)
             && has_no_spare
             && members.voters.len() > 2

@@ -80,7 +80,7 @@ class Fragment:
 
     def take(self, seal, total, norm_bound):
         coarse = seal.get("coarse")
-        if coarse and coarse["restarted"]:
+        if coarse and coarse["start"] == "restarted":
             self.strips = [Strip(one.weights, self.is_sparing) for one in self.rounded]
             for strip, boost in zip(self.strips, self.boosts, strict=True):
                 strip.boost = boost

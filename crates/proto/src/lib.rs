@@ -53,7 +53,7 @@ pub use state::halt::{Corruption, Halt, STATE_VERSION};
 pub use state::layout::Layout;
 pub use state::ledger::{Account, Ledger, Span};
 pub use state::roster::{Roster, Station, Trust};
-pub use state::seal::{Amendment, Coarse, Seal};
+pub use state::seal::{Amendment, Coarse, Seal, Start};
 pub use state::update::{Entry, RoundParams, Update, Verdict, Weighting};
 pub use telemetry::{
     Bottleneck, Condition, Curve, Monitor, Percentiles, Repair, RunSummary, StationMetrics,

@@ -10,7 +10,7 @@ use common::{LEAF, LEN, SPONSOR as LEADER, genesis, start_node};
 use relaywood_optim::{Params, Sample};
 use relaywood_proto::{
     Coarse, Digest, EdgeId, Event, FragmentId, Halt, Lane, Link, MS, Message, Metadata, Micros,
-    Node, Output, Packed, Remainder, Seal, StationId, Stream, Vector,
+    Node, Output, Packed, Remainder, Seal, Start, StationId, Stream, Vector,
 };
 
 const NORM_BOUND: f32 = 1.0;
@@ -277,7 +277,8 @@ fn a_signed_change_is_taken_only_if_it_is_within_half_of_the_bound() {
         let (before, (change, state)) = (pair.weights(), pair.change_by(distance * NORM_BOUND));
         let (seal, mut metadata) = pair.forge(1, &state);
         (metadata.marks[0].at_rest, metadata.marks[0].optimiser) = (false, None);
-        let coarse = Some(Coarse { change: change.digest(), optimiser: None, restarted: true });
+        let coarse =
+            Some(Coarse { change: change.digest(), optimiser: None, start: Start::Restarted });
         let seal = Arc::new(Seal { coarse, metadata: Digest::of(&metadata), ..Seal::clone(&seal) });
         let remainder = Remainder::Whole(change.pack());
         pair.tell_leaf(Message::Sealed { edge: pair.edge, sent_at: pair.now, seal, remainder });

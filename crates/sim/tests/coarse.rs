@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use relaywood_proto::{Flip, FragmentId, MS, Message, Micros, Remainder, SECOND, StationId};
+use relaywood_proto::{Flip, FragmentId, MS, Message, Micros, Remainder, SECOND, Start, StationId};
 use relaywood_sim::{Fault, Happening, Harm, Loss, Operator, Scenario, Target, World};
 
 const CRASH: Harm = Harm::Crash { loss: Loss::Unsynced, silent: false };
@@ -26,12 +26,9 @@ fn fault(from_s: Micros, until_s: Micros, target: Target, harm: Harm) -> Fault {
     Fault { at: from_s * SECOND, span: (until_s - from_s) * SECOND, target, harm }
 }
 
-/// The seals that restarted an optimiser which had taken steps.
 fn restarts(world: &World) -> usize {
-    let seals = &world.record().seals;
-    let pairs = seals.iter().zip(&seals[2..]);
-    let coarse = pairs.map(|(last, next)| (last.seal.coarse.unwrap(), next.seal.coarse.unwrap()));
-    coarse.filter(|(last, next)| last.optimiser.is_some() && next.restarted).count()
+    let starts = world.record().seals.iter().map(|sealed| sealed.seal.coarse.unwrap().start);
+    starts.filter(|start| *start == Start::Restarted).count()
 }
 
 /// From now on, the bits for each parameter of a fragment in what `pick` takes from messages to the leaf.
@@ -139,4 +136,17 @@ fn the_run_closes_only_once_the_remainder_has_been_paid() {
         world.run_until(world.now() + 50 * MS).unwrap();
     }
     assert!(world.nodes().all(|(_, node)| node.status().at_rest));
+}
+
+#[test]
+fn a_link_with_a_third_of_the_room_keeps_its_station_a_few_sweeps_behind_and_no_more() {
+    // Its fragments take turns, so the last is no worse off than the first.
+    let harm = Harm::SlowLink(0.0005);
+    let mut world = coarse(PARAMETERS, vec![fault(10, 200, Target::Stations(vec![LEAF]), harm)]);
+    for time_s in [60, 120, 180] {
+        world.run_until(time_s * SECOND).unwrap();
+        let (round, status) = (world.record().round(), world.node(LEAF).unwrap().status());
+        println!("{round} {status:?}");
+        assert!(round.0 as Micros >= 2 * time_s - 10, "the others wait");
+    }
 }

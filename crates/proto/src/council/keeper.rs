@@ -20,7 +20,7 @@ use crate::state::follower::Follower;
 use crate::state::replay::Proposal;
 use crate::state::replica::Fragment;
 use crate::timers::{KEEPER_PATIENCE, KEEPER_RETRY};
-use crate::{Chain, FragmentId, Link, Message, Micros, Rejection, Round, StationId};
+use crate::{Chain, FragmentId, Link, Message, Micros, Rejection, Round, Start, StationId};
 
 /// A request that has not been answered.
 #[derive(Clone, Copy)]
@@ -94,9 +94,13 @@ impl Keeper {
         let known = sealer.and_then(|sealer| sealer.optimiser_after(seal.round));
         let known = [known, kept.as_ref()].into_iter().flatten().find(|state| is_named(state));
         let step = || {
-            let before = match coarse.restarted {
-                true => Optimiser::new(None, &follower.replica().get(id)?.params),
-                false => kept.as_ref().map(|kept| Optimiser::new(Some(kept), &kept.params))?,
+            let before = match coarse.start {
+                Start::Fresh | Start::Restarted => {
+                    Optimiser::new(None, &follower.replica().get(id)?.params)
+                }
+                Start::Kept => {
+                    kept.as_ref().map(|kept| Optimiser::new(Some(kept), &kept.params))?
+                }
             };
             before.after(&seal, &sum.unpack(layout.len(id)).ok()?)
         };

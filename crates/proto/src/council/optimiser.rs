@@ -6,7 +6,7 @@ use relaywood_optim::{Params, Step, spread};
 
 use crate::state::bound::longest_move;
 use crate::state::replica::Fragment;
-use crate::{Coarse, Corruption, Digest, Round, Seal, Vector};
+use crate::{Coarse, Corruption, Digest, Mark, Round, Seal, Start, Vector};
 
 /// What a leader makes of a round's sum.
 pub(crate) struct Led {
@@ -43,7 +43,7 @@ impl Optimiser {
         Optimiser { params, digest: kept.map(|kept| kept.digest) }
     }
 
-    pub fn is_restarted(&self) -> bool {
+    pub fn is_fresh(&self) -> bool {
         self.digest.is_none()
     }
 
@@ -60,18 +60,22 @@ impl Optimiser {
     /// on two cores if it is long. A `norm_bound` of zero leaves the rounded `weights` as they are.
     pub fn lead(
         &self,
-        weights: &Params,
+        (weights, mark): (&Params, &Mark),
         (seal, sum): (&Seal, &Vector),
         norm_bound: f32,
     ) -> Result<Led, Corruption> {
         let given = (seal.step, seal.unit(), seal.sum);
+        let start = match (self.digest, mark.optimiser) {
+            (Some(_), _) => Start::Kept,
+            (None, None) => Start::Fresh,
+            (None, Some(_)) => Start::Restarted,
+        };
         let once = |()| {
             let after = self.after(seal, sum);
             let target = after.as_ref().map_or(&self.params, |after| &after.params);
             let change = weights.change_towards((&self.params, target), longest_move(norm_bound));
             let (change, optimiser) = (Vector(change), after.as_ref().map(|after| after.digest));
-            let coarse =
-                Coarse { change: change.digest(), optimiser, restarted: self.is_restarted() };
+            let coarse = Coarse { change: change.digest(), optimiser, start };
             Led { coarse, after, change: change.into(), given }
         };
         let mut twice = spread::each(sum.0.len(), vec![(); 2], once);

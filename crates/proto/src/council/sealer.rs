@@ -245,8 +245,8 @@ impl Sealer {
             let progress = self.tip.metadata().marks[id.index()].progress;
             let expected = conditions.survey.updates_per_sweep(conditions.sweep_s);
             let updates = self.participation.count(&manifest, self.tip.roster(), expected);
-            let is_restarted = optimiser.as_ref().is_some_and(Optimiser::is_restarted);
-            let progress = if is_restarted { progress.restarted() } else { progress };
+            let is_fresh = optimiser.as_ref().is_some_and(Optimiser::is_fresh);
+            let progress = if is_fresh { progress.restarted() } else { progress };
             let mut step = tune::step(&conditions, progress, updates);
             let (mut state, mut bound) = (&before.params, desk.settings.norm_bound);
             if let Some(optimiser) = &optimiser {
@@ -271,8 +271,10 @@ impl Sealer {
     ) -> Result<(Arc<Seal>, Bytes), Corruption> {
         // The model is final once the run is closed, whatever remainder is left.
         let bound = if self.tip.metadata().admin.closed { 0.0 } else { desk.settings.norm_bound };
-        let led =
-            optimiser.map(|one| one.lead(&before.params, (&seal, &sum), bound)).transpose()?;
+        let mark = &self.tip.metadata().marks[self.tip.layout().fragment_of(seal.round).index()];
+        let led = optimiser
+            .map(|one| one.lead((&before.params, mark), (&seal, &sum), bound))
+            .transpose()?;
         let outward = led.as_ref().map_or(&sum, |led| &led.change).clone();
         let for_keepers = led.is_some().then(|| sum.pack());
         seal.coarse = led.as_ref().map(|led| led.coarse);

@@ -60,8 +60,20 @@ pub struct Coarse {
     pub change: Digest,
     /// The digest of the optimiser's state after this round. There is none until it has taken a step.
     pub optimiser: Option<Digest>,
-    /// Whether the leader had no such state, so that the optimiser starts at rest from the rounded weights.
-    pub restarted: bool,
+    /// The state that it had before.
+    pub start: Start,
+}
+
+/// What the council's optimiser begins a round with.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Start {
+    /// The state that the fragment's last round left.
+    Kept,
+    /// There is none yet, so it is at rest at the rounded weights.
+    Fresh,
+    /// The same, because the leader lacks the state that the last round left.
+    Restarted,
 }
 
 /// What the council decided for one round.

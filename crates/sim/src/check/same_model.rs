@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use relaywood_optim::Params;
 use relaywood_proto::{
     Amendment, Change, Coarse, Digest, Event, FragmentId, Message, Node, Parcel, Round,
-    RoundParams, Seal, StationId, Trust, Update, Vector, Verdict,
+    RoundParams, Seal, Start, StationId, Trust, Update, Vector, Verdict,
 };
 
 use super::{Checked, Checker, Violation, require};
@@ -113,14 +113,19 @@ impl SameModel {
             last.is_some_and(|last| leader(&last.seal) != leader(seal))
                 || record.tally().refoundings > 0
         };
-        let is_lawful = if coarse.restarted { kept.is_none() || is_new() } else { kept.is_some() };
+        let is_lawful = match coarse.start {
+            Start::Kept => kept.is_some(),
+            Start::Fresh => kept.is_none(),
+            Start::Restarted => kept.is_some() && is_new(),
+        };
+        let kept = kept.filter(|_| coarse.start == Start::Kept);
         require!(is_lawful, "round {round} is wrong to restart the optimiser, or not to");
-        let before = match kept.filter(|_| !coarse.restarted) {
+        let before = match kept {
             Some(kept) => self.optimisers[&kept].clone(),
             None => weights.restarted(),
         };
         let after = step(&before);
-        let digest = (seal.step.is_some() || !coarse.restarted).then(|| Digest::of_params(&after));
+        let digest = (seal.step.is_some() || kept.is_some()).then(|| Digest::of_params(&after));
         require!(digest == coarse.optimiser, "round {round}'s optimiser is not the replay's");
 
         let closes = |one: &Sealed| one.seal.amendments.iter().any(is_close);

@@ -2,7 +2,7 @@
 
 use std::io::{IsTerminal, stderr};
 
-use relaywood_proto::{Event, Micros, SECOND, Verdict};
+use relaywood_proto::{Event, Micros, SECOND, Start, Verdict};
 use tracing::{debug, error, info, warn};
 pub use tracing_subscriber::filter::LevelFilter;
 
@@ -45,6 +45,7 @@ impl Throttle {
 pub(crate) struct Logger {
     refusals: Throttle,
     rejections: Throttle,
+    restarts: Throttle,
     /// When to say next that the run is diverging.
     divergence_at: Micros,
 }
@@ -71,6 +72,14 @@ impl Logger {
                 if let Some(diverging) = diverging.filter(|_| shared.now() >= self.divergence_at) {
                     self.divergence_at = shared.now() + 60 * SECOND;
                     warn!(round = seal.round.0, "{diverging}");
+                }
+                if seal.coarse.is_some_and(|coarse| coarse.start == Start::Restarted)
+                    && let Some(count) = self.restarts.admit(shared.now())
+                {
+                    warn!(
+                        round = seal.round.0,
+                        count, "the council lost a fragment's momentum, and has started it afresh"
+                    );
                 }
                 for amendment in &seal.amendments {
                     debug!(round = seal.round.0, ?amendment, "the council amended the run");

@@ -108,6 +108,11 @@ impl Scrape {
         self.put("round_duration_seconds", "The length of a round.", seconds(node.period));
         self.put("leading", "Whether this station leads the council.", node.leading);
         self.put("council_voting", "Whether it has a seat and a vote.", node.voting);
+        self.put(
+            "council_missing_optimisers",
+            "Fragments whose optimiser state it has yet to fetch.",
+            node.missing_optimisers,
+        );
         self.put("tree_depth", "Its hops to the leader.", node.depth);
         self.put("tree_children", "Its children.", node.children);
         self.put("updates_waiting", "Own updates that have had no verdict yet.", node.waiting);

@@ -93,7 +93,7 @@ fn applied(seal: &Applied) -> Value {
         fields["coarse"] = json!({
             "change": coarse.change.to_string(),
             "optimiser": coarse.optimiser.map(|digest| digest.to_string()),
-            "restarted": coarse.restarted,
+            "start": coarse.start,
         });
     }
     let mut verdicts = verdicts(&seal.manifest);

@@ -139,14 +139,17 @@ fn the_run_closes_only_once_the_remainder_has_been_paid() {
 }
 
 #[test]
-fn a_link_with_a_third_of_the_room_keeps_its_station_a_few_sweeps_behind_and_no_more() {
-    // Its fragments take turns, so the last is no worse off than the first.
-    let harm = Harm::SlowLink(0.0005);
-    let mut world = coarse(PARAMETERS, vec![fault(10, 200, Target::Stations(vec![LEAF]), harm)]);
-    for time_s in [60, 120, 180] {
+fn a_link_that_cannot_carry_every_change_keeps_its_station_a_few_sweeps_behind_and_no_more() {
+    // The changes alone would take 0.06 Mbit.
+    let slow = fault(10, 100, Target::Stations(vec![LEAF]), Harm::SlowLink(0.04));
+    let mut world = coarse(8 * PARAMETERS, vec![slow]);
+    for time_s in [30, 45, 60] {
         world.run_until(time_s * SECOND).unwrap();
         let (round, status) = (world.record().round(), world.node(LEAF).unwrap().status());
-        println!("{round} {status:?}");
-        assert!(round.0 as Micros >= 2 * time_s - 10, "the others wait");
+        assert!(round.0 as Micros >= 2 * time_s - 4, "the others wait");
+        assert!(
+            round.since(status.round) <= 6 && round.since(status.model_round) <= 16,
+            "{status:?}"
+        );
     }
 }

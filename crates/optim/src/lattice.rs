@@ -11,7 +11,8 @@ use std::sync::Arc;
 
 use multiversion::multiversion;
 
-use crate::params::{LastStep, Part};
+use crate::params::LastStep;
+use crate::part::Part;
 use crate::preconditioner::Preconditioner;
 use crate::vector::{narrow, nearest, sum_pairs, widen};
 use crate::{Params, Step, spread};

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import ctypes
 import json
 import logging
 import math
@@ -25,8 +24,6 @@ POLL_S = 0.02
 EXPLAIN_S = 10.0
 #: How often buffers are saved, besides at the start and the end.
 SAVE_S = 60.0
-#: How often a station with a large model hands freed memory back to the system.
-TRIM_S = 5.0
 #: After the run, a station stays this long, and up to `LINGER_S[1]` for children that are behind.
 LINGER_S = (3.0, 3600.0)
 #: The longest that a script which never calls `finish` stays for the close.
@@ -54,7 +51,6 @@ class Station:
         self._closed = False
         # A large gradient is added up on another thread, while the next one is being computed.
         self._helper = ThreadPoolExecutor(1, "relaywood") if self._native.is_large() else None
-        self._trimmed_s = time.monotonic()
         self._submitting: Future[None] | None = None
         self._reading: _native.Reading | None = None
         self._left_out = 0
@@ -83,9 +79,6 @@ class Station:
             self._await_submission()
             self._read()
             self._submitting = self._helper.submit(self._submit, reading, gradients, loss)
-            if time.monotonic() > self._trimmed_s + TRIM_S:
-                self._trimmed_s = time.monotonic()
-                self._helper.submit(_trim_memory)
         else:
             self._submit(reading, gradients, loss)
             self._read()
@@ -193,9 +186,3 @@ class Station:
             self._helper.shutdown()
         self._native.stop()
         self._save_buffers()
-
-
-def _trim_memory() -> None:
-    """Each seal replaces a fragment, and glibc would keep the holes: over two bytes a parameter."""
-    if trim := getattr(ctypes.CDLL(None), "malloc_trim", None):
-        trim(0)

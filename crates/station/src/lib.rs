@@ -12,6 +12,7 @@ mod error;
 mod frame;
 #[cfg(fuzzing)]
 pub mod fuzzing;
+mod heap;
 mod identity;
 pub mod monitor;
 mod net;

@@ -196,12 +196,13 @@ fn run_station(
     let mut builder =
         if is_large { Builder::new_multi_thread() } else { Builder::new_current_thread() };
     builder.worker_threads(LINK_THREADS).thread_name("links");
-    // Blocking threads only look up host names.
+    // Blocking threads only look up host names, and trim the heap.
     let runtime = builder.enable_all().max_blocking_threads(4).build().map_err(Error::Threads)?;
     let result = runtime.block_on(async {
         let driver = Driver::new(config, me, state, shared.clone())?;
         ready.send((shared, monitor)).ok();
         if is_large {
+            tokio::spawn(crate::heap::keep_trimmed());
             return driver.run().await;
         }
         // A task is woken without a system call. The future given to `block_on` is not.

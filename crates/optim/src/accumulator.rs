@@ -20,12 +20,18 @@ pub(crate) enum Accumulator {
 }
 
 impl Accumulator {
-    pub(crate) fn add(&mut self, terms: &[f32]) {
+    /// Adds `terms` to the sums from `start` on. A new gradient starts at zero.
+    pub(crate) fn add(&mut self, start: usize, terms: &[f32]) {
         match self {
-            Self::Exact(sums) => sums.iter_mut().zip(terms).for_each(|(sum, term)| *sum += term),
+            Self::Exact(sums) => {
+                sums[start..].iter_mut().zip(terms).for_each(|(sum, term)| *sum += term);
+            }
             Self::Compact { bits, dither } => {
-                *dither = dither.wrapping_add(GOLDEN);
-                add_dithered(bits, terms, *dither);
+                if start == 0 {
+                    *dither = dither.wrapping_add(GOLDEN);
+                }
+                let here = dither.wrapping_add(GOLDEN.wrapping_mul(start as u32));
+                add_dithered(&mut bits[start..], terms, here);
             }
         }
     }
@@ -64,10 +70,24 @@ mod tests {
         let mut sum = Accumulator::Compact { bits: vec![0; 100], dither: 0 };
         let terms: Vec<f32> = (0..100).map(|at| (at as f32 - 49.5) / 7.0).collect();
         // Rounding to the nearest would stop at about 256 terms.
-        (0..1000).for_each(|_| sum.add(&terms));
+        (0..1000).for_each(|_| sum.add(0, &terms));
         for (sum, term) in sum.take().iter().zip(&terms) {
             assert!((sum / term / 1000.0 - 1.0).abs() < 0.02, "{sum} for 1000 of {term}");
         }
         assert_eq!(sum.take(), [0.0; 100]);
+    }
+
+    #[test]
+    fn a_gradient_in_pieces_adds_up_as_the_whole_does() {
+        let terms: Vec<f32> = (0..100).map(|at| (at as f32).sin()).collect();
+        let compact = Accumulator::Compact { bits: vec![0; 100], dither: 0 };
+        for mut whole in [compact, Accumulator::Exact(vec![0.0; 100])] {
+            let mut pieced = whole.clone();
+            for _ in 0..3 {
+                whole.add(0, &terms);
+                (0..).step_by(33).zip(terms.chunks(33)).for_each(|(at, part)| pieced.add(at, part));
+            }
+            assert_eq!(whole.take(), pieced.take());
+        }
     }
 }

@@ -125,7 +125,18 @@ impl Learner {
             self.norm = length;
         }
         self.steps += 1;
-        self.gradient_sum.add(gradient);
+        self.gradient_sum.add(0, gradient);
+    }
+
+    /// [`add_gradient`](Self::add_gradient), in one pass over the pieces that `lend` shows it in order.
+    /// The gradient must be finite, and it does not give the [norm](Self::norm) a first value.
+    pub fn add_pieces(&mut self, lend: impl FnOnce(&mut dyn FnMut(&[f32]))) {
+        let mut start = 0;
+        lend(&mut |piece| {
+            self.gradient_sum.add(start, piece);
+            start += piece.len();
+        });
+        self.steps += 1;
     }
 
     /// Whether a gradient has come in since the last flush.

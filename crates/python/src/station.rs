@@ -91,7 +91,9 @@ impl Station {
             if !gradient.is_finite() {
                 return Ok(false);
             }
-            trainer.submit_from(&at.0, |range, out| gradient.copy(range, out), loss).map(|()| true)
+            trainer
+                .submit_from(&at.0, |range, take| gradient.lend(range, take), loss)
+                .map(|()| true)
         };
         py.detach(submit).map_err(raise)
     }
@@ -170,7 +172,7 @@ impl Station {
         if config.weights.is_none() && !folder.has_checkpoint() {
             // These are used only if they are the run's first weights, and then save fetching those.
             let mut first = Vec::with_capacity(weights.len());
-            weights.copy(0..weights.len(), &mut first);
+            weights.lend(0..weights.len(), &mut |piece| first.extend_from_slice(piece));
             config.weights = Some(first);
         }
         let station = station::Station::start(config)?;

@@ -6,6 +6,9 @@ use half::bf16;
 use numpy::{PyReadonlyArray1, PyReadwriteArray1};
 use pyo3::prelude::*;
 
+/// So many values are converted at a time. They stay in the processor's nearest cache.
+const PIECE_LEN: usize = 2048;
+
 /// A flattened tensor to be read. NumPy has no bf16, so that comes as its bits.
 #[derive(FromPyObject)]
 pub enum Readable<'py> {
@@ -69,15 +72,21 @@ impl<'a> Flat<Source<'a>> {
         }))
     }
 
-    /// Appends part of the list to `out`.
-    pub fn copy(&self, mut range: Range<usize>, out: &mut Vec<f32>) {
+    /// Shows part of the list to `take`, piece by piece.
+    pub fn lend(&self, mut range: Range<usize>, take: &mut dyn FnMut(&[f32])) {
+        let mut piece = [0.0; PIECE_LEN];
         while !range.is_empty() {
             let (index, part) = self.locate(&range);
             range.start += part.len();
             match self.0[index].1 {
-                Source::F32(values) => out.extend_from_slice(&values[part]),
-                Source::Bf16(bits) => out.extend(bits[part].iter().map(widen)),
-                Source::Zeros => out.resize(out.len() + part.len(), 0.0),
+                Source::F32(values) => take(&values[part]),
+                Source::Bf16(bits) => bits[part].chunks(PIECE_LEN).for_each(|bits| {
+                    piece.iter_mut().zip(bits).for_each(|(value, bits)| *value = widen(bits));
+                    take(&piece[..bits.len()]);
+                }),
+                Source::Zeros => (0..part.len()).step_by(PIECE_LEN).for_each(|done| {
+                    take(&[0.0; PIECE_LEN][..PIECE_LEN.min(part.len() - done)]);
+                }),
             }
         }
     }

@@ -145,8 +145,8 @@ fn found(plan: &Plan) -> Result<(Genesis, Vec<f32>)> {
 /// in between, so the width of a sum does not depend on the length of a sweep.
 struct Noise {
     values: Vec<f32>,
-    /// The fragment of the strip that starts at each place.
-    owners: HashMap<usize, u64>,
+    /// Each strip's fragment.
+    owners: HashMap<Range<usize>, u64>,
     fragments: u64,
     /// The newest sealed round.
     round: AtomicU64,
@@ -156,18 +156,24 @@ impl Noise {
     fn new(layout: &Layout, rank: u32, loudness: f32) -> Noise {
         let rng = &mut StdRng::seed_from_u64(1 + u64::from(rank));
         let mut normal = || 3f32.sqrt() * ((0..4).map(|_| rng.random::<f32>()).sum::<f32>() - 2.0);
-        let starts = |id| layout.blocks(id).map(move |block| (block.start, u64::from(id.0)));
+        let strips = |id| layout.blocks(id).map(move |block| (block, u64::from(id.0)));
         Noise {
             values: (0..NOISE_LEN + LONGEST).map(|_| loudness * normal()).collect(),
-            owners: layout.fragment_ids().flat_map(starts).collect(),
+            owners: layout.fragment_ids().flat_map(strips).collect(),
             fragments: layout.fragments.into(),
             round: AtomicU64::new(0),
         }
     }
 
+    /// The Python front checks every gradient in this way, and the time is Relaywood's.
+    fn is_finite(&self) -> bool {
+        let is_finite = |values: &[f32]| values.iter().fold(true, |all, v| all & v.is_finite());
+        self.owners.keys().all(|range| is_finite(self.strip(range.clone())))
+    }
+
     fn strip(&self, range: Range<usize>) -> &[f32] {
         let round = self.round.load(Ordering::Relaxed);
-        let sweeps = (round + self.fragments - self.owners[&range.start]) / self.fragments;
+        let sweeps = (round + self.fragments - self.owners[&range]) / self.fragments;
         let start =
             StdRng::seed_from_u64(sweeps << 32 | range.start as u64).random_range(0..NOISE_LEN);
         &self.values[start..][..range.len()]
@@ -180,8 +186,8 @@ fn train(mut trainer: Trainer, noise: &Noise, weights: &mut [f32], step: Duratio
     loop {
         let began = Instant::now();
         if let Some(reading) = &reading {
-            let copy = |range, out: &mut Vec<f32>| out.extend_from_slice(noise.strip(range));
-            trainer.submit_from(reading, copy, 1.0)?;
+            assert!(noise.is_finite());
+            trainer.submit_from(reading, |range, take| take(noise.strip(range)), 1.0)?;
         }
         let write = |at, values: &[f32]| weights[at..][..values.len()].copy_from_slice(values);
         reading = trainer.read_into(write)?;

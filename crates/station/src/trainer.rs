@@ -148,33 +148,40 @@ impl Trainer {
         if !gradient.chunks(4096).all(finite) {
             return Err(Error::NotFinite);
         }
-        self.submit_from(&reading, |range, out| out.extend_from_slice(&gradient[range]), loss)
+        self.submit_from(&reading, |range, take| take(&gradient[range]), loss)
     }
 
     /// [`submit`](Self::submit), for a finite gradient that is not one slice, and that was taken at
-    /// any earlier reading. `copy` appends a part of the flat list to a vector.
+    /// any earlier reading. `lend` shows a part of the flat list to a function, in any number of pieces.
     pub fn submit_from(
         &mut self,
         reading: &Reading,
-        copy: impl Fn(Range<usize>, &mut Vec<f32>) + Sync,
+        lend: impl Fn(Range<usize>, &mut dyn FnMut(&[f32])) + Sync,
         loss: f32,
     ) -> Result<()> {
         self.shared.check_working()?;
         let threads = if self.is_large() { SUBMIT_THREADS } else { 1 };
-        let revision = Recipe::DEFAULT.revision_factor(self.loss_change(&copy), loss);
+        let copy =
+            |range, out: &mut Vec<f32>| lend(range, &mut |piece| out.extend_from_slice(piece));
+        let revision = Recipe::DEFAULT.revision_factor(self.loss_change(copy), loss);
         let (layout, works) = (&self.layout, &self.shared.work);
         let add = |first: usize, part: &mut Vec<f32>| {
             let mut norms = 0.0;
             for (fragment, base) in
                 layout.fragment_ids().zip(&reading.0).skip(first).step_by(threads)
             {
-                part.clear();
-                layout.blocks(fragment).for_each(|block| copy(block, part));
-                if revision != 1.0 {
-                    part.iter_mut().for_each(|value| *value *= revision);
+                let (blocks, mut work) = (layout.blocks(fragment), works[fragment.index()].lock());
+                if layout.is_large() && revision == 1.0 && work.learner.norm() > 0.0 {
+                    // A copy would take longer than the addition.
+                    work.learner.add_pieces(|take| blocks.for_each(|block| lend(block, take)));
+                } else {
+                    part.clear();
+                    blocks.for_each(|block| copy(block, part));
+                    if revision != 1.0 {
+                        part.iter_mut().for_each(|value| *value *= revision);
+                    }
+                    work.learner.add_gradient(part);
                 }
-                let mut work = works[fragment.index()].lock();
-                work.learner.add_gradient(part);
                 work.base = work.base.into_iter().chain([*base]).min();
                 norms += work.learner.norm();
             }

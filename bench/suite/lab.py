@@ -76,7 +76,7 @@ for_s = {length * run.duration_s:g}
     return text
 
 
-def _lab(command: Path, text: str, folder: Path) -> dict:
+def run_scenario(command: Path, text: str, folder: Path) -> dict:
     """Runs a scenario in `folder`, and returns its report."""
     folder.mkdir(parents=True, exist_ok=True)
     (folder / "scenario.toml").write_text(text)
@@ -108,12 +108,12 @@ def _draw(report: dict, least: float) -> Draw:
 
 def draw(command: Path, stations: int, seed: int) -> Draw:
     with tempfile.TemporaryDirectory() as folder:
-        return _draw(_lab(command, _cluster(seed, 1, stations, 1, 1), Path(folder)), 1)
+        return _draw(run_scenario(command, _cluster(seed, 1, stations, 1, 1), Path(folder)), 1)
 
 
 def carry_out(command: Path, run: Run, tuned: Settings, drawn: Draw, folder: Path) -> Outcome:
     """Makes the run. Its report stays in `folder`, and the stations' disks do if a check failed."""
-    workload, report = run.workload, _lab(command, scenario(run, tuned, drawn), folder)
+    workload, report = run.workload, run_scenario(command, scenario(run, tuned, drawn), folder)
     if _draw(report, _least(run, drawn)) != drawn:
         raise RuntimeError("the lab drew other stations than the rivals had: run the rivals again")
     model, test = workload.model(run.seed), workload.data().test

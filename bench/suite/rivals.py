@@ -162,19 +162,31 @@ class _Replicas:
         self.decay = nn.utils.parameters_to_vector(decays)
         self.weights, self.mean, self.square = self.decay.new_zeros(3, stations, len(self.decay))
         self.steps = self.decay.new_zeros(stations, 1)
+        # On a CPU, a compiled GPT takes the stations in turn several times faster than `vmap` does.
+        self.compiled = None
+        if trial.fast and trial.device == "cpu" and isinstance(model, GPT):
+            torch.compiler.reset()
+            self.compiled = torch.autocast("cpu")(torch.compile(self._loss, dynamic=False))
 
     def _loss(self, weights: Tensor, x: Tensor, y: Tensor) -> Tensor:
         parts = weights.split([shape.numel() for shape in self.shapes.values()])
         named = {n: part.view(s) for (n, s), part in zip(self.shapes.items(), parts, strict=True)}
         return losses(torch.func.functional_call(self.model, named, x), y).mean()
 
+    def _gradient(self, weights: Tensor, x: Tensor, y: Tensor) -> Tensor:
+        weights = weights.detach().requires_grad_()
+        return torch.autograd.grad(self.compiled(weights, x, y), weights)[0]
+
     def step(self, x: Tensor, y: Tensor, lr: float) -> None:
         """Steps the last `len(x)` stations, which are the fastest."""
         weights, mean, square, steps = (
             state[-len(x) :] for state in (self.weights, self.mean, self.square, self.steps)
         )
-        with sdpa_kernel(SDPBackend.MATH):  # the only attention that `vmap` can batch
-            gradient = torch.vmap(torch.func.grad(self._loss))(weights, x, y)
+        if self.compiled:
+            gradient = torch.stack(list(map(self._gradient, weights, x, y)))
+        else:
+            with sdpa_kernel(SDPBackend.MATH):  # the only attention that `vmap` can batch
+                gradient = torch.vmap(torch.func.grad(self._loss))(weights, x, y)
         gradient *= (CLIP / gradient.norm(dim=1, keepdim=True)).clamp(max=1)
         steps += 1
         mean.lerp_(gradient, 1 - BETAS[0])

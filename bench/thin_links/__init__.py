@@ -1,0 +1,1 @@
+"""Learning when the links set the pace. See docs/large-models.md."""

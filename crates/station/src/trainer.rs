@@ -15,6 +15,8 @@ use crate::{Error, Result};
 const SMOOTHING: f32 = 0.25;
 /// One thread cannot use all of the memory's bandwidth on a large gradient.
 const SUBMIT_THREADS: usize = 4;
+/// A large model's trainer does not wait for a busy node, until it has missed it for this long.
+const LONGEST_UNSEEN: Duration = Duration::from_secs(2);
 
 /// The trainer's work on one fragment since that fragment's last update.
 pub(crate) struct Work {
@@ -70,6 +72,8 @@ pub struct Trainer {
     /// One fragment's values, on their way from or to their places in the model.
     part: Vec<f32>,
     last_submit: Option<Instant>,
+    /// When it last saw the node.
+    viewed: Instant,
     last_losses: LastLosses,
     sample: Sample,
 }
@@ -79,7 +83,16 @@ impl Trainer {
         let seen = vec![None; layout.fragments as usize];
         let sample = Sample::default();
         let last_losses = LastLosses::default();
-        Trainer { shared, layout, seen, part: Vec::new(), last_submit: None, last_losses, sample }
+        Trainer {
+            shared,
+            layout,
+            seen,
+            part: Vec::new(),
+            last_submit: None,
+            viewed: Instant::now(),
+            last_losses,
+            sample,
+        }
     }
 
     /// Says how many training examples this station holds. It is optional. A run that was given
@@ -124,14 +137,16 @@ impl Trainer {
     }
 
     /// The fragments that are current. With a large model the node can be busy for a long time. Then
-    /// this gives none, and the trainer takes one more step at the weights that it has.
-    fn views(&self) -> Vec<(FragmentId, View)> {
-        let node = if self.is_large() {
+    /// this gives none, and the trainer takes one more step at the weights that it has, unless
+    /// those have grown old.
+    fn views(&mut self) -> Vec<(FragmentId, View)> {
+        let node = if self.is_large() && self.viewed.elapsed() < LONGEST_UNSEEN {
             self.shared.node.try_lock_for(Duration::from_secs_f32(self.sample.step_s / 100.0))
         } else {
             Some(self.shared.node.lock())
         };
         let (Some(node), now) = (node, self.shared.now()) else { return Vec::new() };
+        self.viewed = Instant::now();
         self.layout.fragment_ids().filter_map(|id| Some((id, node.view(now, id)?))).collect()
     }
 

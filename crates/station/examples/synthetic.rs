@@ -19,6 +19,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use relaywood_optim::Rate;
 use relaywood_proto::{self as proto, Digest, Genesis, Layout, Roster, Settings, StationId, Trust};
+use relaywood_station::monitor::{LevelFilter, log_to_stderr};
 use relaywood_station::{Config, Identity, Station, Trainer, prepare_state};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -56,6 +57,7 @@ fn main() -> Result<()> {
     };
     let (plan, rank): (Plan, u32) = (serde_json::from_slice(&fs::read(plan)?)?, rank.parse()?);
     let machine = plan.machines.get(rank as usize).ok_or("the plan has no such rank")?;
+    log_to_stderr(LevelFilter::INFO, false);
     let config = configure(&plan, rank, Path::new(folder))?;
     let layout = config.genesis.settings.layout.clone();
     let station = Station::start(config)?;

@@ -16,6 +16,7 @@ from ._model import average_buffers
 from ._native import Error, MismatchError, UnsupportedError
 from ._news import Receipt, Status, UpdateId
 from ._optimizer import Optimizer
+from ._schedule import plan_scheduler
 
 __all__ = [
     "Error",
@@ -27,5 +28,6 @@ __all__ = [
     "UpdateId",
     "average_buffers",
     "found_locally",
+    "plan_scheduler",
     "save",
 ]

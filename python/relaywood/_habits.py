@@ -25,9 +25,9 @@ SETTINGS = ("lr", "weight_decay", "momentum", "dampening", "maximize")
 #: How many of each tensor's values are watched for edits in a step.
 WINDOW = 4096
 
-SCHEDULER = (
-    "a learning rate scheduler cannot be honoured: remove it, and give the optimizer its peak rate."
-    " The run warms up, and lowers the rate to zero, by itself"
+LATE_SCHEDULER = (
+    "a scheduler was made after training had begun: make it before the loop, and before the run is"
+    " founded. A SequentialLR can change from one scheduler to another"
 )
 NEW_GROUP = (
     "add_param_group cannot add to a run that has been founded: give the optimizer every parameter"
@@ -65,8 +65,6 @@ def _check_optimizer(optimizer: torch.optim.Optimizer) -> None:
         raise TypeError(f"Relaywood stands in for {', '.join(some)} or {last}, not {kind}")
     if any(group.get("maximize") for group in optimizer.param_groups):
         raise ValueError("Relaywood only minimises: negate the loss, and drop `maximize`")
-    if any("initial_lr" in group for group in optimizer.param_groups):
-        raise UnsupportedError(SCHEDULER)
     if optimizer._optimizer_step_pre_hooks or optimizer._optimizer_step_post_hooks:
         raise UnsupportedError(
             "the inner optimizer is never stepped, so its step hooks would never run: register them"
@@ -80,31 +78,38 @@ class Watch:
     def __init__(self, model: Model) -> None:
         self._model = model
         groups = model.groups
-        self._settings = [_settings(group) for group in groups]
+        self.remember_settings()
         self._sizes = [len(group["params"]) for group in groups]
         given = {parameter for group in groups for parameter in group["params"]}
         self._frozen = {name: tensor for name, tensor in model.frozen.items() if tensor in given}
         self._turn = 0
         self._weights: list[Tensor] = []
 
+    def remember_settings(self) -> None:
+        self._settings = [_settings(group) for group in self._model.groups]
+
     def remember_weights(self) -> None:
         """Call it whenever the run has written the weights."""
         self._turn += 1
         self._weights = [window.clone() for window in self._windows()]
 
-    def check(self) -> None:
+    def check_settings(self) -> None:
         groups = self._model.groups
         if [len(group["params"]) for group in groups] != self._sizes:
             raise UnsupportedError(NEW_GROUP)
         for group, founded in zip(groups, self._settings, strict=True):
-            if "initial_lr" in group:
-                raise UnsupportedError(SCHEDULER)
+            if "initial_lr" in group and not self._model.schedule:
+                raise UnsupportedError(LATE_SCHEDULER)
             for key, value in _settings(group).items():
                 if value != founded[key]:
                     raise UnsupportedError(
                         f"{key} was changed from {founded[key]} to {value}, but a run keeps the"
-                        " settings that it was founded with: set it before founding, and leave it"
+                        " settings that it was founded with: set it before founding. For the rate,"
+                        " use a scheduler such as LambdaLR"
                     )
+
+    def check(self) -> None:
+        self.check_settings()
         for name, parameter in self._frozen.items():
             if parameter.requires_grad:
                 raise UnsupportedError(

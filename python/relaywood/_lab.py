@@ -36,7 +36,7 @@ import torch
 from torch import Tensor
 
 from ._model import Model, average_buffers, save_tensors
-from ._native import Error
+from ._native import Error, MismatchError
 from ._news import Receipt, Status
 
 #: How often a trainer saves its buffers.
@@ -99,10 +99,25 @@ class Station:
         self._rows = 0
         self._buffers = lab.folder / f"{os.environ['RANK']}.buffers"
         self._saved_s = time.monotonic()
+        if lab.start is not None:
+            return
         if self._buffers.exists():
             model.restore_buffers(self._buffers)
         lab.send(model.describe().encode())
         lab.receive_weights(model)
+
+    def begin(self) -> None:
+        """The script has made its scheduler, if it has one. The scorer never returns to it."""
+        description, founded = self._model.describe(), self._lab.folder / "description"
+        if self._lab.start is not None:
+            founded.write_text(description)
+            _score(self._lab, self._model, self._lab.start)
+        if description != founded.read_text():
+            raise MismatchError("this station's optimizer or scheduler is not the same as rank 0's")
+
+    def progress(self) -> float:
+        """The lab does not tell its trainers, so a scheduler shows its first rate throughout."""
+        return 0.0
 
     def step(self, gradients: list[Tensor | None], loss: float) -> None:
         self._model.add_weight_decay(gradients)
@@ -140,11 +155,8 @@ class Station:
         _die()
 
 
-def join(lab: Connection, model: Model) -> Station:
-    """Takes this copy's place in the lab. The scorer never returns to its script."""
-    if lab.start is None:
-        return Station(lab, model)
-    model.save(lab.start)
+def _score(lab: Connection, model: Model, start: str) -> NoReturn:
+    model.save(start)
     lab.send(b"")
     score = getattr(sys.modules["__main__"], "score", lambda _: math.nan)
     model.module.eval()

@@ -16,6 +16,7 @@ from torch import Tensor, nn
 
 from ._groups import Optimizers, Trained, translate
 from ._habits import check_founding
+from ._schedule import Schedule
 
 Array = npt.NDArray[Any]
 Location = str | os.PathLike[str]
@@ -44,19 +45,31 @@ class Model:
         if strays := [p for p in groups if p not in names]:
             raise ValueError(f"the optimizer holds {len(strays)} tensor(s) that the model does not")
 
-        self.trained: list[Trained] = []
+        self._sources: list[tuple[list[str], nn.Parameter, type, dict[str, Any], bool]] = []
         self.frozen: dict[str, Tensor] = {}
         for parameter, keys in sorted(names.items(), key=lambda item: sorted(item[1])):
             if not (parameter.requires_grad and parameter in groups):
                 self.frozen[min(keys)] = parameter
             elif parameter.is_floating_point():
                 kind, group = groups[parameter]
-                is_table = parameter in tables
-                self.trained.append(translate(sorted(keys), parameter, kind, group, is_table))
+                self._sources.append((sorted(keys), parameter, kind, group, parameter in tables))
             else:
                 raise TypeError(f"{keys[0]} is {parameter.dtype}; Relaywood trains real numbers")
-        if not self.trained:
+        if not self._sources:
             raise ValueError("the model has no parameter to train")
+        self.schedule: Schedule | None = None
+        self.read_rates()
+
+    def read_rates(self, *wrappers: torch.optim.Optimizer) -> None:
+        """Reads the groups' settings, and any scheduler of the optimizers or of their wrappers."""
+        self.schedule = Schedule.find([*self.optimizers, *wrappers], self.groups, self.schedule)
+        self.trained: list[Trained] = [
+            translate(names, parameter, kind, self._at_peak(group), is_table)
+            for names, parameter, kind, group, is_table in self._sources
+        ]
+
+    def _at_peak(self, group: dict[str, Any]) -> dict[str, Any]:
+        return group | {"lr": self.schedule.peak(group)} if self.schedule else group
 
     @property
     def groups(self) -> list[dict[str, Any]]:
@@ -68,7 +81,8 @@ class Model:
         kinds = sorted({type(optimizer).__name__ for optimizer in self.optimizers})
         notes = {"the optimizer": " and ".join(kinds)}
         for key in ("lr", "weight_decay", "momentum"):
-            if values := sorted({float(group[key]) for group in self.groups if key in group}):
+            groups = map(self._at_peak, self.groups)
+            if values := sorted({float(group[key]) for group in groups if key in group}):
                 notes[key] = " and ".join(f"{value:g}" for value in values)
         rate = max(trained.rate for trained in self.trained)
         rates = {"sgd" if "SGD" in kinds else "adam": rate}
@@ -87,7 +101,8 @@ class Model:
             }
             for t in self.trained
         ]
-        return json.dumps({"tensors": tensors, "notes": notes, "rate": rates})
+        schedule = self.schedule and self.schedule.describe()
+        return json.dumps({"tensors": tensors, "notes": notes, "rate": rates, "schedule": schedule})
 
     def save(self, path: Location) -> None:
         """Writes the whole `state_dict`, marked so that a run can be founded from it."""

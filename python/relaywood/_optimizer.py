@@ -30,7 +30,7 @@ class Optimizer(torch.optim.Optimizer):
 
     `optimizer` is the SGD, Adam, AdamW or Muon that would have trained the model alone, or a list
     such as `[muon, adamw]`. It is never stepped: it says which parameters to train, at what rate and
-    with what weight decay.
+    with what weight decay. Its scheduler, made before or after this call, is stretched over the run.
 
     `folder` is the station's folder, by default `$RELAYWOOD_STATION`. The call returns once the
     model holds the run's weights, and logs what it is waiting for until then. It raises
@@ -45,10 +45,11 @@ class Optimizer(torch.optim.Optimizer):
         first, *others = self._model.optimizers
         super().__init__(self._model.groups, {} if others else first.defaults)
         self._watch = Watch(self._model)
+        self._has_begun = False
         self._station: Station | _lab.Station
         with _keeping_denormals():
             if _lab.connection:
-                self._station = _lab.join(_lab.connection, self._model)
+                self._station = _lab.Station(_lab.connection, self._model)
             elif folder := folder or os.environ.get("RELAYWOOD_STATION"):
                 self._station = Station(Path(folder), self._model)
             else:
@@ -70,6 +71,7 @@ class Optimizer(torch.optim.Optimizer):
         if closure is not None:
             with torch.enable_grad():
                 loss = closure()
+        self._begin()
         self._watch.check()
         gradients = [trained.parameter.grad for trained in self._model.trained]
         for trained in self._model.trained:
@@ -99,6 +101,7 @@ class Optimizer(torch.optim.Optimizer):
     @property
     def running(self) -> bool:
         """False once the run's planned time is up, or its operator has finished it."""
+        self._begin()
         return self._station.is_running()
 
     def repeat(self, loader: Iterable[Batch]) -> Iterator[Batch]:
@@ -129,6 +132,7 @@ class Optimizer(torch.optim.Optimizer):
         Until then the station goes on relaying for the others. After `timeout_s` it raises
         `TimeoutError`, and stays open.
         """
+        self._begin()
         self._station.finish(math.inf if timeout_s is None else timeout_s)
         self._watch.remember_weights()
 
@@ -153,6 +157,17 @@ class Optimizer(torch.optim.Optimizer):
             self.close()
         else:
             self._station.close()
+
+    def _begin(self) -> None:
+        """A script may make its scheduler after the wrap, so the rates are settled only here."""
+        if self._has_begun:
+            return
+        self._model.read_rates(self)
+        self._station.begin()
+        self._has_begun = True
+        if schedule := self._model.schedule:
+            self._watch.remember_settings()
+            schedule.take_over(self._station.progress, self._watch)
 
 
 @contextmanager

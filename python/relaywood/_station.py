@@ -54,6 +54,7 @@ class Station:
         self._submitting: Future[None] | None = None
         self._reading: _native.Reading | None = None
         self._left_out = 0
+        self._progress = 0.0
         _exit.register(self)
         try:
             if self._buffers.exists():
@@ -70,6 +71,15 @@ class Station:
         except BaseException:
             self.close()
             raise
+
+    def begin(self) -> None:
+        self._native.check(self._model.describe())
+
+    def progress(self) -> float:
+        """As of the last time that the node was not busy."""
+        if not self._closed:
+            self._progress = self._native.try_progress() or self._progress
+        return self._progress
 
     def step(self, gradients: list[Tensor | None], loss: float) -> None:
         reading = self._reading

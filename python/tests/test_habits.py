@@ -7,7 +7,7 @@ import time
 import pytest
 import torch
 from torch import nn
-from torch.optim.lr_scheduler import ExponentialLR, OneCycleLR
+from torch.optim.lr_scheduler import ExponentialLR
 
 import relaywood
 
@@ -35,7 +35,7 @@ def step_inner(model, optimizer):
 
 
 HABITS = {
-    "scheduler": lambda _, optimizer: ExponentialLR(optimizer, 0.5),
+    "after training had begun": lambda _, optimizer: ExponentialLR(optimizer, 0.5),
     "lr was changed from 0.001 to 0.5": lambda _, o: o.param_groups[0].update(lr=0.5),
     "weight_decay was changed": lambda _, o: o.param_groups[0].update(weight_decay=0.5),
     "0.bias was unfrozen": lambda model, _: model.requires_grad_(True),
@@ -50,6 +50,7 @@ HABITS = {
 @pytest.mark.parametrize("words", HABITS)
 def test_a_habit_that_cannot_be_honoured_is_named(start, words):
     [(model, optimizer)] = start(build)
+    step(model, optimizer)
     with pytest.raises(relaywood.UnsupportedError, match=words):
         for _ in range(2):
             HABITS[words](model, optimizer)
@@ -58,6 +59,7 @@ def test_a_habit_that_cannot_be_honoured_is_named(start, words):
 
 def test_a_refused_step_changes_nothing(start):
     [(model, optimizer)] = start(build)
+    assert optimizer.running
     optimizer.param_groups[0]["lr"] = 1.0
     with pytest.raises(relaywood.UnsupportedError):
         step(model, optimizer)
@@ -73,9 +75,6 @@ def test_what_can_be_seen_at_the_founding_is_refused_there(tmp_path):
             relaywood.found_locally(model, optimizer, tmp_path, stations=1, planned_s=1)
         assert not list(tmp_path.iterdir())
 
-    model, optimizer = build()
-    OneCycleLR(optimizer, 0.1, total_steps=10)
-    refused(relaywood.UnsupportedError, "scheduler", model, optimizer)
     model, optimizer = build()
     optimizer.register_step_post_hook(lambda *_: None)
     refused(relaywood.UnsupportedError, "step hooks", model, optimizer)

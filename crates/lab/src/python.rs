@@ -47,7 +47,7 @@ impl Connection {
         run: &Architecture,
     ) -> Result<Connection> {
         let mut connection = Connection::open(socket, place, seed, None)?;
-        run.check(&serde_json::from_slice(&connection.receive()?)?)?;
+        run.check_so_far(&serde_json::from_slice(&connection.receive()?)?)?;
         Ok(connection)
     }
 
@@ -106,7 +106,10 @@ impl Host {
             std::thread::sleep(Duration::from_millis(50));
         };
         if scorer.receive().is_err() || !start.exists() {
-            bail!("the script ended before it made a `relaywood.Optimizer`:\n{}", log_text());
+            bail!(
+                "the script ended before it trained with a `relaywood.Optimizer`:\n{}",
+                log_text()
+            );
         }
         Ok(Host { scorer: Mutex::new(scorer), _process: process, home })
     }

@@ -24,6 +24,7 @@ fn main() {
             from_scratch: true,
             rate,
             recipe: Recipe { memory: 50.0, ..Recipe::DEFAULT },
+            schedule: None,
             quant_step: None,
             synchronous: true,
         };

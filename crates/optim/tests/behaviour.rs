@@ -63,6 +63,7 @@ impl Run {
             from_scratch: self.from_scratch,
             rate: self.rate,
             recipe: Recipe::DEFAULT,
+            schedule: None,
             quant_step: None,
             synchronous: false,
         }
@@ -138,7 +139,7 @@ fn nothing_shrinks_unless_the_user_asks() {
 fn each_tensor_has_its_own_share_of_the_rate_and_its_own_weight_decay() {
     let after = |rate_share, weight_decay, has_gradient: fn(usize) -> bool| {
         let groups = vec![Group { rate_share, weight_decay }];
-        let mut run = Run::new(Optimizer { rate: Rate::Adam(1e-3), groups });
+        let mut run = Run::new(Optimizer { rate: Rate::Adam(1e-3), groups, schedule: None });
         run.train(0.01, |at, _| f32::from(has_gradient(at)));
         (0.5 - run.params.weights()[0], 0.5 - run.params.weights()[27])
     };

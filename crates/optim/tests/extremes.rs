@@ -121,7 +121,7 @@ fn a_wide_layer_whose_few_live_inputs_are_all_alike_still_moves() {
 #[test]
 fn no_weight_decay_is_so_strong_that_it_breaks_the_bound() {
     let groups = vec![Group { rate_share: 1.0, weight_decay: 1e6 }];
-    let before = small(Optimizer { rate: Rate::Adam(0.01), groups });
+    let before = small(Optimizer { rate: Rate::Adam(0.01), groups, schedule: None });
     let after = before.stepped(&before.limited(step(), 0.1), &[1; 32], 0.1);
     assert!((0.05..0.1001).contains(&after.distance(&before)));
 }

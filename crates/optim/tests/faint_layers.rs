@@ -41,6 +41,7 @@ fn share_left(sizes: [f32; 2]) -> [f32; 2] {
             planned_s: 100.0,
             from_scratch: false,
             rate: RATE,
+            schedule: None,
             recipe,
             quant_step: Some(5.0),
             synchronous: true,

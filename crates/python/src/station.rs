@@ -39,6 +39,10 @@ fn start_logging() {
     log_to_stderr(level.unwrap_or(LevelFilter::INFO), as_json);
 }
 
+fn parse(description: &str) -> PyResult<Architecture> {
+    serde_json::from_str(description).map_err(|error| Error::new_err(error.to_string()))
+}
+
 #[pymethods]
 impl Station {
     #[new]
@@ -48,11 +52,19 @@ impl Station {
         description: &str,
         weights: Vec<Readable>,
     ) -> PyResult<Self> {
-        let ours: Architecture =
-            serde_json::from_str(description).map_err(|error| Error::new_err(error.to_string()))?;
-        let weights = Flat::of(&weights)?;
+        let (ours, weights) = (parse(description)?, Flat::of(&weights)?);
         start_logging();
         py.detach(|| Station::start(&folder, &ours, &weights)).map_err(raise)
+    }
+
+    /// Compares the description with the run's in full, once the script has made its scheduler.
+    fn check(&self, description: &str) -> PyResult<()> {
+        Architecture::of(&self.genesis).check(&parse(description)?).map_err(raise)
+    }
+
+    /// The share of the run that is done, unless the node is busy.
+    fn try_progress(&self, py: Python) -> PyResult<Option<f32>> {
+        py.detach(|| self.station.try_inspect(|node| self.progress(node))).map_err(raise)
     }
 
     fn is_large(&self) -> bool {
@@ -167,7 +179,7 @@ impl Station {
 impl Station {
     fn start(folder: &Path, ours: &Architecture, weights: &Flat<Source>) -> station::Result<Self> {
         let folder = Folder::open(folder)?;
-        folder.architecture().check(ours)?;
+        folder.architecture().check_so_far(ours)?;
         let mut config = folder.config()?;
         if config.weights.is_none() && !folder.has_checkpoint() {
             // These are used only if they are the run's first weights, and then save fetching those.

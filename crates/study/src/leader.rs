@@ -101,6 +101,7 @@ impl<'a> Leader<'a> {
             planned_s: profile.duration_s as f32,
             from_scratch: true,
             rate: optimizer.rate,
+            schedule: optimizer.schedule.as_ref(),
             recipe: *recipe,
             quant_step: None,
             synchronous: profile.synchronous,

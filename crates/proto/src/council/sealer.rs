@@ -316,6 +316,7 @@ impl Sealer {
             planned_s,
             from_scratch: desk.settings.from_scratch,
             rate: desk.settings.optimizer.rate,
+            schedule: desk.settings.optimizer.schedule.as_ref(),
             recipe: Recipe::DEFAULT,
             quant_step: desk
                 .settings

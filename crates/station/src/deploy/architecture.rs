@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use relaywood_optim::{Group, Optimizer, Rate};
+use relaywood_optim::{Group, Optimizer, Rate, Schedule};
 use relaywood_proto::{Genesis, Roster, Settings};
 use serde::{Deserialize, Serialize};
 
@@ -54,6 +54,8 @@ pub struct Architecture {
     pub notes: BTreeMap<String, String>,
     /// The rate, if the file gave one.
     pub rate: Option<Rate>,
+    /// The optimizer's scheduler, if it has one.
+    pub schedule: Option<Schedule>,
 }
 
 impl Architecture {
@@ -74,8 +76,8 @@ impl Architecture {
         planned_s: f32,
     ) -> Settings {
         let groups = self.tensors.iter().map(|tensor| tensor.group).collect();
-        let settings =
-            Settings::new(weights, &self.matrices(), roster, Optimizer { rate, groups }, planned_s);
+        let optimizer = Optimizer { rate, groups, schedule: self.schedule.clone() };
+        let settings = Settings::new(weights, &self.matrices(), roster, optimizer, planned_s);
         Settings { model: self.describe(), ..settings }
     }
 
@@ -132,7 +134,44 @@ impl Architecture {
                 differences.push(format!("{key} is {run} in the run, but {here} here"));
             }
         }
+        differences.extend(self.schedule_difference(station));
         if differences.is_empty() { Ok(()) } else { Err(Error::Differs(differences)) }
+    }
+
+    /// [`check`](Self::check), for a script that may be about to make the run's scheduler. That can
+    /// change its rates, so only the tensors are compared until then.
+    pub fn check_so_far(&self, station: &Architecture) -> Result<()> {
+        if self.schedule.is_none() || station.schedule.is_some() {
+            return self.check(station);
+        }
+        Architecture { tensors: self.tensors.clone(), ..Architecture::default() }.check(station)
+    }
+
+    fn schedule_difference(&self, station: &Architecture) -> Option<String> {
+        Some(match (&self.schedule, &station.schedule) {
+            (None, None) => return None,
+            (Some(run), None) => {
+                format!(
+                    "the run has a scheduler, {}: make it here too, before the first step",
+                    run.name
+                )
+            }
+            (None, Some(here)) => format!(
+                "there is a scheduler here, {}, but none in the run: remove it, or make it before \
+                 the run is founded",
+                here.name
+            ),
+            (Some(run), Some(here)) => {
+                let done = run.parts_from(here)?;
+                let [in_run, ours] =
+                    [run, here].map(|s| format!("{:.3} by {}", s.share(done), s.name));
+                format!(
+                    "the scheduler differs: {:.0}% through, the rate over its peak is {in_run} in \
+                     the run, but {ours} here",
+                    100.0 * done
+                )
+            }
+        })
     }
 
     fn find(&self, name: &str) -> Option<&Tensor> {

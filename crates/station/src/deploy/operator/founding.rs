@@ -59,6 +59,9 @@ impl Operator {
         if let Some(tensor) = architecture.tensors.iter().find(|tensor| !tensor.group.is_sane()) {
             return Err(Error::bad_file(&start, format!("{} has {}", tensor.name, tensor.group)));
         }
+        if architecture.schedule.as_ref().is_some_and(|schedule| !schedule.is_sane()) {
+            return Err(Error::bad_file(&start, "its schedule is not a table of shares in order"));
+        }
         let mut roster = Roster::default();
         stations.into_iter().try_for_each(|station| roster.add(station))?;
         roster.check_relays()?;

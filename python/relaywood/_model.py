@@ -4,22 +4,19 @@ from __future__ import annotations
 
 import hashlib
 import json
-import os
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import Any
 
-import numpy.typing as npt
 import safetensors.torch
 import torch
 from torch import Tensor, nn
 
+from ._files import Location, write_safely
 from ._groups import Optimizers, Trained, translate
 from ._habits import check_founding
 from ._schedule import Schedule
-
-Array = npt.NDArray[Any]
-Location = str | os.PathLike[str]
+from ._session import Array
 
 
 class Model:
@@ -184,7 +181,6 @@ def as_array(tensor: Tensor) -> Array:
 
 
 def save_tensors(tensors: dict[str, Any], path: Location, notes: dict[str, str] | None) -> None:
-    """Writes safetensors so that a crash leaves the old file or the new one."""
     seen: set[int] = set()
     unshared = {}
     for name, tensor in tensors.items():
@@ -193,11 +189,7 @@ def save_tensors(tensors: dict[str, Any], path: Location, notes: dict[str, str] 
             storage = tensor.untyped_storage().data_ptr()
             unshared[name] = tensor.clone() if storage in seen else tensor
             seen.add(storage)
-    draft = f"{os.fspath(path)}.new"
-    safetensors.torch.save_file(unshared, draft, notes)
-    with open(draft, "rb") as file:
-        os.fsync(file.fileno())
-    os.replace(draft, path)
+    write_safely(path, lambda draft: safetensors.torch.save_file(unshared, draft, notes))
 
 
 def _is_plain(tensor: Tensor) -> bool:

@@ -15,9 +15,10 @@ import torch
 from torch import Tensor, nn
 
 from . import _lab
+from ._files import Location
 from ._groups import Optimizers
 from ._habits import NEW_GROUP, Watch
-from ._model import Location, Model
+from ._model import Model
 from ._native import Error, UnsupportedError
 from ._news import Receipt, Status
 from ._station import Station

@@ -1,131 +1,58 @@
-"""A station inside the training process, from joining its run to leaving it."""
+"""A station whose trainer is a PyTorch module."""
 
 from __future__ import annotations
 
-import json
-import logging
-import math
-import os
 import time
-import warnings
-from collections.abc import Callable
-from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 
 from safetensors import SafetensorError
 from torch import Tensor
 
-from . import _exit, _native
 from ._model import Model, Weights, as_array, save_tensors
-from ._news import Receipt, Status, UpdateId
+from ._session import Array, Session, log
 
-POLL_S = 0.02
-#: How often a station that is waiting says why.
-EXPLAIN_S = 10.0
 #: How often buffers are saved, besides at the start and the end.
 SAVE_S = 60.0
-#: After the run, a station stays this long, and up to `LINGER_S[1]` for children that are behind.
-LINGER_S = (3.0, 3600.0)
-#: The longest that a script which never calls `finish` stays for the close.
-STAY_S = 60.0
-#: So many gradients in a row that are not finite are no accident.
-MOST_LEFT_OUT = 100
-
-NO_LEADER = (
-    "there is no path to a leader. Most of the council must be up, so start again any stations that"
-    " have left, and have each call finish()"
-)
-
-log = logging.getLogger("relaywood")
 
 
-class Station:
-    """Moves weights and gradients between a model and the native station."""
+class Station(Session):
+    """Adds what only a module has: tensors of any kind, buffers and a scheduler."""
 
     def __init__(self, folder: Path, model: Model) -> None:
         self._model = model
-        self._weights = Weights(model)
-        self._native = _native.Station(folder, model.describe(), self._weights.arrays())
         self._buffers = folder / "buffers.safetensors"
-        self._pid = os.getpid()
-        self._closed = False
-        # A large gradient is added up on another thread, while the next one is being computed.
-        self._helper = ThreadPoolExecutor(1, "relaywood") if self._native.is_large() else None
-        self._submitting: Future[None] | None = None
-        self._reading: _native.Reading | None = None
-        self._left_out = 0
-        self._progress = 0.0
-        _exit.register(self)
-        try:
-            if self._buffers.exists():
-                model.restore_buffers(self._buffers)
-            self._save_buffers()
-            self._wait("the run's model", lambda: self._read() or self._read_final())
-            has_peers = self.status().stations > 1
-            if has_peers and any(n.endswith("running_mean") for n in model.buffers()):
-                log.warning(
-                    "BatchNorm's statistics follow this station's data alone. For the final model,"
-                    " give every station's %s to relaywood.average_buffers",
-                    self._buffers.name,
-                )
-        except BaseException:
-            self.close()
-            raise
+        super().__init__(folder, model.describe(), Weights(model))
+
+    def _join(self) -> None:
+        if self._buffers.exists():
+            self._model.restore_buffers(self._buffers)
+        self._save_buffers()
+        super()._join()
+        has_peers = self.status().stations > 1
+        if has_peers and any(name.endswith("running_mean") for name in self._model.buffers()):
+            log.warning(
+                "BatchNorm's statistics follow this station's data alone. For the final model,"
+                " give every station's %s to relaywood.average_buffers",
+                self._buffers.name,
+            )
 
     def begin(self) -> None:
         self._native.check(self._model.describe())
 
-    def progress(self) -> float:
-        """As of the last time that the node was not busy."""
-        if not self._closed:
-            self._progress = self._native.try_progress() or self._progress
-        return self._progress
-
     def step(self, gradients: list[Tensor | None], loss: float) -> None:
-        reading = self._reading
-        if reading is None:
-            raise _native.Error("the run had closed before this station started")
-        if self._helper and not self._closed:
-            self._await_submission()
-            self._read()
-            self._submitting = self._helper.submit(self._submit, reading, gradients, loss)
-        else:
-            self._submit(reading, gradients, loss)
-            self._read()
+        def arrays() -> list[Array | int]:
+            self._model.add_weight_decay(gradients)
+            return [
+                trained.parameter.numel() if gradient is None else as_array(gradient)
+                for trained, gradient in zip(self._model.trained, gradients, strict=True)
+            ]
+
+        self.submit(arrays, loss)
         if time.monotonic() > self._saved_s + SAVE_S:
             self._save_buffers()
 
-    def _submit(
-        self, reading: _native.Reading, gradients: list[Tensor | None], loss: float
-    ) -> None:
-        self._model.add_weight_decay(gradients)
-        arrays = [
-            trained.parameter.numel() if gradient is None else as_array(gradient)
-            for trained, gradient in zip(self._model.trained, gradients, strict=True)
-        ]
-        self._left_out = 0 if self._native.submit(reading, arrays, loss) else self._left_out + 1
-        if self._left_out >= MOST_LEFT_OUT:
-            raise _native.Error(
-                f"{self._left_out} gradients in a row held a NaN or an infinity, so the run learns"
-                " nothing from this station: look for missing values in its data, or for an overflow"
-            )
-        if self._left_out:
-            warnings.warn("a gradient held a NaN or an infinity, and was left out", stacklevel=5)
-
-    def _await_submission(self) -> None:
-        submitting, self._submitting = self._submitting, None
-        if submitting:
-            submitting.result()
-
-    def _read(self) -> bool:
-        self._reading = self._native.read(self._weights.arrays())
-        self._weights.flush()
-        return self._reading is not None
-
-    def _read_final(self) -> bool:
-        if is_final := self._native.read_final(self._weights.arrays()):
-            self._weights.flush()
-        return is_final
+    def _after_close(self) -> None:
+        self._save_buffers()
 
     def _save_buffers(self) -> None:
         """For the next start, and for `relaywood export`."""
@@ -135,64 +62,3 @@ class Station:
                 save_tensors(buffers, self._buffers, None)
         except (OSError, SafetensorError) as error:
             log.warning("cannot save the buffers in %s: %s", self._buffers, error)
-
-    def _wait(self, what: str, done: Callable[[], bool], timeout_s: float = math.inf) -> None:
-        """Polls from Python, so that signals are handled meanwhile."""
-        start_s = explained_s = time.monotonic()
-        while not done():
-            now_s = time.monotonic()
-            if now_s > start_s + timeout_s:
-                raise TimeoutError(f"gave up waiting for {what}: {self.status()}")
-            if now_s > explained_s + EXPLAIN_S:
-                explained_s, status = now_s, self.status()
-                trouble = status.trouble or (None if status.connected else NO_LEADER)
-                level = logging.WARNING if trouble else logging.INFO
-                log.log(level, "waiting for %s%s", what, f": {trouble}" if trouble else "")
-            time.sleep(POLL_S)
-
-    def set_rows(self, rows: int) -> None:
-        self._native.set_rows(rows)
-
-    def is_running(self) -> bool:
-        return not self._closed and not self._native.is_over()
-
-    def status(self) -> Status:
-        return Status(**json.loads(self._native.status()))
-
-    def receipts(self) -> list[Receipt]:
-        return [Receipt(UpdateId(*entry[0]), *entry[1:]) for entry in self._native.receipts()]
-
-    def finish(self, timeout_s: float) -> None:
-        self._await_submission()
-        deadline_s = time.monotonic() + timeout_s
-        self._wait("the run to close", self._read_final, timeout_s)
-        self._linger(min(deadline_s, time.monotonic() + LINGER_S[1]))
-        self.close()
-
-    def leave(self) -> None:
-        """Closes, but not just before the run does: that takes most of the council."""
-        try:
-            if os.getpid() == self._pid and not self._closed and self.status().progress >= 1:
-                deadline_s = time.monotonic() + STAY_S
-                self._wait("the run to close", lambda: self.status().closed, STAY_S)
-                self._linger(deadline_s)
-        except (TimeoutError, _native.Error) as error:
-            log.warning("leaving before the run has closed: %s", error)
-        finally:
-            self.close()
-
-    def _linger(self, deadline_s: float) -> None:
-        time.sleep(LINGER_S[0])
-        while self.status().children and time.monotonic() < deadline_s:
-            time.sleep(POLL_S)
-
-    def close(self) -> None:
-        # A forked child, such as a DataLoader's worker, has none of the station's threads.
-        if self._closed or os.getpid() != self._pid:
-            return
-        self._closed = True
-        _exit.unregister(self)
-        if self._helper:
-            self._helper.shutdown()
-        self._native.stop()
-        self._save_buffers()

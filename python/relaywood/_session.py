@@ -1,0 +1,197 @@
+"""A station inside the training process, from joining its run to leaving it. It needs no torch."""
+
+from __future__ import annotations
+
+import ctypes
+import json
+import logging
+import math
+import os
+import time
+import warnings
+from collections.abc import Callable, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
+from pathlib import Path
+from typing import Any, Protocol
+
+import numpy.typing as npt
+
+from . import _exit, _native
+from ._news import Receipt, Status, UpdateId
+
+POLL_S = 0.02
+#: How often a station that is waiting says why.
+EXPLAIN_S = 10.0
+#: How often a station with a large model hands freed memory back to the system.
+TRIM_S = 5.0
+#: After the run, a station stays this long, and up to `LINGER_S[1]` for children that are behind.
+LINGER_S = (3.0, 3600.0)
+#: The longest that a script which never calls `finish` stays for the close.
+STAY_S = 60.0
+#: So many gradients in a row that are not finite are no accident.
+MOST_LEFT_OUT = 100
+
+NO_LEADER = (
+    "there is no path to a leader. Most of the council must be up, so start again any stations that"
+    " have left, and have each call finish()"
+)
+
+log = logging.getLogger("relaywood")
+
+
+Array = npt.NDArray[Any]
+#: Makes a flat array for each tensor, or gives its length if it has no gradient.
+Gradients = Callable[[], Sequence[Array | int]]
+
+
+class Weights(Protocol):
+    """Where the run's weights go."""
+
+    def arrays(self) -> list[Array]:
+        """A flat array for each trained tensor."""
+
+    def flush(self) -> None:
+        """Is called after each write to those."""
+
+
+class Session:
+    """Moves weights and gradients between a trainer and the native station."""
+
+    def __init__(self, folder: Path, description: str, weights: Weights) -> None:
+        self._folder, self._weights = folder, weights
+        self._native = _native.Station(folder, description, weights.arrays())
+        self._pid = os.getpid()
+        self._closed = False
+        # A large gradient is added up on another thread, while the next one is being computed.
+        self._helper = ThreadPoolExecutor(1, "relaywood") if self._native.is_large() else None
+        self._trimmed_s = time.monotonic()
+        self._submitting: Future[None] | None = None
+        self._reading: _native.Reading | None = None
+        self._left_out = 0
+        self._progress = 0.0
+        _exit.register(self)
+        try:
+            self._join()
+        except BaseException:
+            self.close()
+            raise
+
+    def _join(self) -> None:
+        self._wait("the run's model", lambda: self._read() or self._read_final())
+
+    def progress(self) -> float:
+        """As of the last time that the node was not busy."""
+        if not self._closed:
+            self._progress = self._native.try_progress() or self._progress
+        return self._progress
+
+    def submit(self, gradients: Gradients, loss: float) -> None:
+        reading = self._reading
+        if reading is None:
+            raise _native.Error("the run had closed before this station started")
+        if self._helper and not self._closed:
+            self._await_submission()
+            self._read()
+            self._submitting = self._helper.submit(self._submit, reading, gradients, loss)
+            if time.monotonic() > self._trimmed_s + TRIM_S:
+                self._trimmed_s = time.monotonic()
+                self._helper.submit(_trim_memory)
+        else:
+            self._submit(reading, gradients, loss)
+            self._read()
+
+    def _submit(self, reading: _native.Reading, gradients: Gradients, loss: float) -> None:
+        arrays = gradients()
+        self._left_out = 0 if self._native.submit(reading, arrays, loss) else self._left_out + 1
+        if self._left_out >= MOST_LEFT_OUT:
+            raise _native.Error(
+                f"{self._left_out} gradients in a row held a NaN or an infinity, so the run learns"
+                " nothing from this station: look for missing values in its data, or for an overflow"
+            )
+        if self._left_out:
+            warnings.warn("a gradient held a NaN or an infinity, and was left out", stacklevel=6)
+
+    def _await_submission(self) -> None:
+        submitting, self._submitting = self._submitting, None
+        if submitting:
+            submitting.result()
+
+    def _read(self) -> bool:
+        self._reading = self._native.read(self._weights.arrays())
+        self._weights.flush()
+        return self._reading is not None
+
+    def _read_final(self) -> bool:
+        if is_final := self._native.read_final(self._weights.arrays()):
+            self._weights.flush()
+        return is_final
+
+    def _wait(self, what: str, done: Callable[[], bool], timeout_s: float = math.inf) -> None:
+        """Polls from Python, so that signals are handled meanwhile."""
+        start_s = explained_s = time.monotonic()
+        while not done():
+            now_s = time.monotonic()
+            if now_s > start_s + timeout_s:
+                raise TimeoutError(f"gave up waiting for {what}: {self.status()}")
+            if now_s > explained_s + EXPLAIN_S:
+                explained_s, status = now_s, self.status()
+                trouble = status.trouble or (None if status.connected else NO_LEADER)
+                level = logging.WARNING if trouble else logging.INFO
+                log.log(level, "waiting for %s%s", what, f": {trouble}" if trouble else "")
+            time.sleep(POLL_S)
+
+    def set_rows(self, rows: int) -> None:
+        self._native.set_rows(rows)
+
+    def is_running(self) -> bool:
+        return not self._closed and not self._native.is_over()
+
+    def status(self) -> Status:
+        return Status(**json.loads(self._native.status()))
+
+    def receipts(self) -> list[Receipt]:
+        return [Receipt(UpdateId(*entry[0]), *entry[1:]) for entry in self._native.receipts()]
+
+    def finish(self, timeout_s: float) -> None:
+        self._await_submission()
+        deadline_s = time.monotonic() + timeout_s
+        self._wait("the run to close", self._read_final, timeout_s)
+        self._linger(min(deadline_s, time.monotonic() + LINGER_S[1]))
+        self.close()
+
+    def leave(self) -> None:
+        """Closes, but not just before the run does: that takes most of the council."""
+        try:
+            if os.getpid() == self._pid and not self._closed and self.status().progress >= 1:
+                deadline_s = time.monotonic() + STAY_S
+                self._wait("the run to close", lambda: self.status().closed, STAY_S)
+                self._linger(deadline_s)
+        except (TimeoutError, _native.Error) as error:
+            log.warning("leaving before the run has closed: %s", error)
+        finally:
+            self.close()
+
+    def _linger(self, deadline_s: float) -> None:
+        time.sleep(LINGER_S[0])
+        while self.status().children and time.monotonic() < deadline_s:
+            time.sleep(POLL_S)
+
+    def close(self) -> None:
+        # A forked child, such as a DataLoader's worker, has none of the station's threads.
+        if self._closed or os.getpid() != self._pid:
+            return
+        self._closed = True
+        _exit.unregister(self)
+        if self._helper:
+            self._helper.shutdown()
+        self._native.stop()
+        self._after_close()
+
+    def _after_close(self) -> None:
+        pass
+
+
+def _trim_memory() -> None:
+    """Each seal replaces a fragment, and glibc would keep the holes: over two bytes a parameter."""
+    if trim := getattr(ctypes.CDLL(None), "malloc_trim", None):
+        trim(0)

@@ -27,6 +27,7 @@ import socket
 import struct
 import sys
 import time
+from contextlib import AbstractContextManager, nullcontext
 from dataclasses import dataclass
 from pathlib import Path
 from typing import NoReturn
@@ -38,6 +39,7 @@ from torch import Tensor
 from ._model import Model, average_buffers, save_tensors
 from ._native import Error, MismatchError
 from ._news import Receipt, Status
+from ._session import Report
 
 #: How often a trainer saves its buffers.
 SAVE_S = 1.0
@@ -131,6 +133,10 @@ class Station:
             self._saved_s = time.monotonic()
             if buffers := self._model.buffers():
                 save_tensors(buffers, self._buffers, None)
+
+    def validation(self, save: object) -> AbstractContextManager[Report]:
+        """The lab scores the sealed weights itself, and its trainers have only the forecast."""
+        return nullcontext(lambda _: False)
 
     def set_rows(self, rows: int) -> None:
         self._rows = rows

@@ -60,5 +60,5 @@ class Status:
     received_bytes: int
     #: The address of its live page.
     page: str | None
-    #: Why it has halted or cannot join, write or keep up, or that the run is diverging, while that lasts.
+    #: Why it has halted or cannot join, write or keep up, or that the run is diverging or overfitting.
     trouble: str | None

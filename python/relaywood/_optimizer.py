@@ -18,9 +18,10 @@ from . import _lab
 from ._files import Location
 from ._groups import Optimizers
 from ._habits import NEW_GROUP, Watch
-from ._model import Model
+from ._model import Model, save_tensors
 from ._native import Error, UnsupportedError
 from ._news import Receipt, Status
+from ._session import Report
 from ._station import Station
 
 Batch = TypeVar("Batch")
@@ -46,7 +47,7 @@ class Optimizer(torch.optim.Optimizer):
         first, *others = self._model.optimizers
         super().__init__(self._model.groups, {} if others else first.defaults)
         self._watch = Watch(self._model)
-        self._has_begun = False
+        self._has_begun = self._is_validating = False
         self._station: Station | _lab.Station
         with _keeping_denormals():
             if _lab.connection:
@@ -69,6 +70,8 @@ class Optimizer(torch.optim.Optimizer):
         It raises `UnsupportedError`, and changes nothing, if the script has changed what only the
         run may change, such as the weights or the rate.
         """
+        if self._is_validating:
+            raise Error("step() cannot be called inside a validation() block")
         if closure is not None:
             with torch.enable_grad():
                 loss = closure()
@@ -118,6 +121,38 @@ class Optimizer(torch.optim.Optimizer):
                 yield batch
             if empty:
                 raise ValueError("the loader is empty, or can be gone through only once")
+
+    @contextmanager
+    def validation(self) -> Iterator[Report]:
+        """A block in which the model holds the run's sealed weights, in `eval()` mode and without
+        gradients. Between steps it otherwise holds a forecast of them.
+
+            with optimizer.validation() as report:
+                report(loss_fn(model(x), y))
+
+        A reported loss goes on the live page. If it is this station's lowest so far, the model is
+        kept as `best.safetensors` in the station's folder, and `report` returns True.
+        """
+        module = self._model.module
+        modes = {layer: layer.training for layer in module.modules()}
+
+        def save(path: Path, notes: dict[str, str]) -> None:
+            save_tensors(module.state_dict(), path, notes)
+
+        if self._is_validating:
+            raise Error("this is inside a validation() block already")
+        if self._has_begun and self.running:
+            self._watch.check()
+        try:
+            with self._station.validation(save) as report, torch.no_grad():
+                self._is_validating = True
+                module.eval()
+                yield report
+        finally:
+            self._is_validating = False
+            for layer, mode in modes.items():
+                layer.training = mode
+            self._watch.remember_weights()
 
     def receipts(self) -> list[Receipt]:
         """What has become of this station's updates since the last call."""

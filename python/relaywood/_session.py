@@ -9,12 +9,14 @@ import math
 import os
 import time
 import warnings
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import contextmanager
 from pathlib import Path
-from typing import Any, Protocol
+from typing import Any, Protocol, SupportsFloat
 
 import numpy.typing as npt
+from safetensors import SafetensorError, safe_open
 
 from . import _exit, _native
 from ._news import Receipt, Status, UpdateId
@@ -42,6 +44,8 @@ log = logging.getLogger("relaywood")
 Array = npt.NDArray[Any]
 #: Makes a flat array for each tensor, or gives its length if it has no gradient.
 Gradients = Callable[[], Sequence[Array | int]]
+#: Takes a validation loss, and says whether it is the station's best so far.
+Report = Callable[[SupportsFloat], bool]
 
 
 class Weights(Protocol):
@@ -69,6 +73,7 @@ class Session:
         self._reading: _native.Reading | None = None
         self._left_out = 0
         self._progress = 0.0
+        self._overfitting: str | None = None
         _exit.register(self)
         try:
             self._join()
@@ -110,6 +115,46 @@ class Session:
             )
         if self._left_out:
             warnings.warn("a gradient held a NaN or an infinity, and was left out", stacklevel=6)
+
+    @contextmanager
+    def validation(self, save: Callable[[Path, dict[str, str]], None]) -> Iterator[Report]:
+        """Puts the sealed weights in place. `save` writes them to a file, with some notes."""
+        is_open = True
+
+        def report(loss: SupportsFloat) -> bool:
+            if not is_open:
+                raise _native.Error("report the loss inside the block, while its weights are here")
+            return self._report(float(loss), save)
+
+        # A station that has closed, or that started after its run did, has nothing newer to read.
+        if is_live := not self._closed and self._reading is not None:
+            self._await_submission()
+            self._wait(
+                "the sealed weights", lambda: self._native.read_sealed(self._weights.arrays())
+            )
+            self._weights.flush()
+        try:
+            yield report
+        finally:
+            is_open = False
+            if is_live and not self._closed:
+                self._read()
+
+    def _report(self, loss: float, save: Callable[[Path, dict[str, str]], None]) -> bool:
+        if not math.isfinite(loss):
+            raise ValueError(f"the validation loss is {loss}")
+        overfitting = None if self._closed else self._native.report_validation(loss)
+        if overfitting and not self._overfitting:
+            log.warning("%s", overfitting)
+        self._overfitting = overfitting
+        path = self._folder / "best.safetensors"
+        try:
+            if is_best := loss < _loss_in(path):
+                save(path, {"validation_loss": repr(loss), "round": str(self._native.round())})
+        except (OSError, SafetensorError) as error:
+            log.warning("cannot keep the best weights in %s: %s", path, error)
+            return False
+        return is_best
 
     def _await_submission(self) -> None:
         submitting, self._submitting = self._submitting, None
@@ -189,6 +234,13 @@ class Session:
 
     def _after_close(self) -> None:
         pass
+
+
+def _loss_in(path: Path) -> float:
+    if not path.exists():
+        return math.inf
+    with safe_open(path, "np") as file:
+        return float((file.metadata() or {}).get("validation_loss", math.inf))
 
 
 def _trim_memory() -> None:

@@ -98,6 +98,7 @@ fn summary(out: &mut dyn Write, overview: &Overview, url: &str) -> io::Result<()
     writeln!(out, "run\t{run}: {elapsed} of {planned}, as seen from station {station} ({url})")?;
     overview.ailment.iter().try_for_each(|why| writeln!(out, "WARNING\tthere, {why}"))?;
     overview.diverging.iter().try_for_each(|how| writeln!(out, "WARNING\t{how}"))?;
+    overview.overfitting.iter().try_for_each(|how| writeln!(out, "WARNING\t{how}"))?;
     if !overview.complete {
         writeln!(out, "WARNING\tsome stations' notes have yet to arrive, so they seem silent")?;
     }
@@ -126,6 +127,10 @@ fn summary(out: &mut dyn Write, overview: &Overview, url: &str) -> io::Result<()
     writeln!(out, "steps\t{steps_per_s:.0} a second")?;
     if loss != 0.0 {
         writeln!(out, "loss\t{loss:.4}, from {first:.4}")?;
+    }
+    if let Some((_, now)) = overview.validation_curve.last() {
+        let best = overview.validation_curve.iter().fold(*now, |best, (_, loss)| best.min(*loss));
+        writeln!(out, "validation\t{now:.4}, and at best {best:.4}")?;
     }
     let (age, delivery) = (latest.staleness, latest.delivery_ms);
     let bound = overview.staleness_bound.unwrap_or(0);

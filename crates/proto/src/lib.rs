@@ -56,8 +56,8 @@ pub use state::roster::{Roster, Station, Trust};
 pub use state::seal::{Amendment, Coarse, Seal, Start};
 pub use state::update::{Entry, RoundParams, Update, Verdict, Weighting};
 pub use telemetry::{
-    Bottleneck, Condition, Curve, Monitor, Percentiles, Repair, RunSummary, StationMetrics,
-    StationStatus, Status, Stopwatch, TelemetryMessage, Timing,
+    Bottleneck, Condition, Curve, Losses, Monitor, Overfitting, Percentiles, Repair, RunSummary,
+    StationMetrics, StationStatus, Status, Stopwatch, TelemetryMessage, Timing,
 };
 pub use tree::plan::{Choice, Plan};
 pub use wire::decoding::Decoder;

@@ -204,6 +204,11 @@ impl Node {
         self.origin.handle_sample(&self.cx, self.place(), sample);
     }
 
+    /// The trainer has measured a validation loss. Only what operators see depends on it.
+    pub fn handle_validation(&mut self, loss: f32) {
+        self.telemetry.validation_loss = Some(loss).filter(|loss| loss.is_finite());
+    }
+
     /// The trainer's answer to [`Output::Flush`]. `base` is the oldest [`View::base`] of the work in it.
     ///
     /// # Panics

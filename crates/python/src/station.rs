@@ -67,6 +67,11 @@ impl Station {
         py.detach(|| self.station.try_inspect(|node| self.progress(node))).map_err(raise)
     }
 
+    /// The round of the weights that were last written.
+    fn round(&self) -> u64 {
+        self.round.lock().0
+    }
+
     fn is_large(&self) -> bool {
         self.trainer.lock().is_large()
     }
@@ -86,6 +91,24 @@ impl Station {
         let reading = py.detach(read).map_err(raise)?;
         reading.iter().for_each(|reading| *self.round.lock() = reading.round());
         Ok(reading.map(Reading))
+    }
+
+    /// Writes the sealed weights. False until every fragment is here.
+    fn read_sealed(&self, py: Python, mut weights: Vec<Writable>) -> PyResult<bool> {
+        let mut weights = Flat::of_mut(&mut weights)?;
+        let read = || {
+            let mut trainer = self.trainer.lock();
+            trainer.check_len(weights.len())?;
+            trainer.read_sealed_into(|start, values| weights.write(start, values))
+        };
+        let round = py.detach(read).map_err(raise)?;
+        Ok(round.inspect(|round| *self.round.lock() = *round).is_some())
+    }
+
+    /// Reports a validation loss, and says how the run is overfitting, if it is.
+    fn report_validation(&self, py: Python, loss: f32) -> PyResult<Option<String>> {
+        py.detach(|| self.trainer.lock().report_validation(loss));
+        py.detach(|| self.station.inspect(overfitting)).map_err(raise)
     }
 
     /// False if the gradient is not finite, and so was left out.
@@ -123,14 +146,15 @@ impl Station {
 
     /// The fields of `relaywood.Status`, as JSON.
     fn status(&self, py: Python) -> PyResult<String> {
-        let look = |node: &Node| (node.chain().roster().size(), self.progress(node));
+        let look =
+            |node: &Node| (node.chain().roster().size(), self.progress(node), overfitting(node));
         let both = py.detach(|| Ok((self.station.status()?, self.station.inspect(look)?)));
-        let (status, (stations, progress)) = both.map_err(raise)?;
+        let (status, (stations, progress, overfitting)) = both.map_err(raise)?;
         let halted = status.node.halted.map(|cause| station::Error::Halted(cause).to_string());
         let diverging = status.node.diverging.map(|diverging| diverging.to_string());
         let slow = status.node.bottleneck.map(|part| part.to_string());
         let fields = serde_json::json!({
-            "round": self.round.lock().0,
+            "round": self.round(),
             "stations": stations,
             "progress": progress,
             "connected": status.node.rooted,
@@ -143,7 +167,7 @@ impl Station {
             "sent_bytes": status.sent_bytes,
             "received_bytes": status.received_bytes,
             "page": self.station.monitor_url(),
-            "trouble": halted.or(status.trouble).or(status.join_failure).or(diverging).or(slow),
+            "trouble": halted.or(status.trouble).or(status.join_failure).or(diverging).or(overfitting).or(slow),
         });
         Ok(fields.to_string())
     }
@@ -216,6 +240,10 @@ impl Station {
         }
         Ok(true)
     }
+}
+
+fn overfitting(node: &Node) -> Option<String> {
+    node.monitor().losses().overfitting().map(|overfitting| overfitting.to_string())
 }
 
 fn entry(receipt: Receipt) -> Entry {

@@ -82,7 +82,7 @@ fn a_restarted_station_is_given_the_curve_from_before() {
     let fault = Fault { at: 12 * SECOND, span: SECOND, target: Target::Relay, harm: KILL };
     let mut world = settled(12, 100.0, vec![fault]);
     world.run_until(18 * SECOND).unwrap();
-    assert!(world.nodes().all(|(_, node)| node.monitor().curve().points()[0].0 < 8.0));
+    assert!(world.nodes().all(|(_, node)| node.monitor().losses().training.points()[0].0 < 8.0));
 }
 
 #[test]

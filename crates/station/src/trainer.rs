@@ -136,6 +136,30 @@ impl Trainer {
         Ok(self.reading())
     }
 
+    /// Gives `write` the sealed weights, as for validation, and returns the oldest round that they
+    /// are as of. If a fragment is missing it writes nothing: try again shortly.
+    pub fn read_sealed_into(
+        &mut self,
+        mut write: impl FnMut(usize, &[f32]),
+    ) -> Result<Option<Round>> {
+        self.shared.check_working()?;
+        let (node, now) = (self.shared.node.lock(), self.shared.now());
+        let views: Option<Vec<_>> =
+            self.layout.fragment_ids().map(|id| node.view(now, id)).collect();
+        drop(node);
+        for (fragment, view) in self.layout.fragment_ids().zip(views.iter().flatten()) {
+            self.layout.scatter_with(fragment, view.sealed_weights(), &mut write);
+            // No read has had this many sweeps, so the next one writes the fragment again.
+            self.seen[fragment.index()] = Some((view.base, u64::MAX));
+        }
+        Ok(views.and_then(|views| views.iter().map(|view| view.base).min()))
+    }
+
+    /// Puts a validation loss on the live page.
+    pub fn report_validation(&self, loss: f32) {
+        self.shared.node.lock().handle_validation(loss);
+    }
+
     /// The fragments that are current. With a large model the node can be busy for a long time. Then
     /// this gives none, and the trainer takes one more step at the weights that it has, unless
     /// those have grown old.

@@ -28,6 +28,11 @@ impl View {
         View { heard: Vec::new(), lead_sweeps: 1.0, sweep_s: f32::INFINITY, ..self }
     }
 
+    /// The sealed weights, with no look-ahead.
+    pub fn sealed_weights(&self) -> &[f32] {
+        self.params.weights()
+    }
+
     /// Writes the weights at which a trainer whose steps take `step_s` should take its next gradient.
     pub fn look_ahead(&self, learner: &mut Learner, step_s: f32, weights_out: &mut [f32]) {
         self.with_outlook(step_s, |outlook| learner.look_ahead(outlook, weights_out));

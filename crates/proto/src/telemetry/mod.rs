@@ -7,6 +7,7 @@
 
 mod curve;
 mod event_stats;
+mod losses;
 mod monitor;
 mod note_store;
 mod notes;
@@ -17,6 +18,7 @@ use std::collections::VecDeque;
 pub use self::curve::Curve;
 use self::event_stats::EventStats;
 pub use self::event_stats::{Stopwatch, Timing};
+pub use self::losses::{Losses, Overfitting};
 pub use self::monitor::{Monitor, StationStatus};
 pub(crate) use self::note_store::Source;
 use self::note_store::{Cursor, Kind, NoteStore};
@@ -116,7 +118,9 @@ pub(crate) struct Telemetry {
     complete: bool,
     run_summaries: VecDeque<(Micros, RunSummary)>,
     run_summary_count: u64,
-    curve: Curve,
+    losses: Losses,
+    /// The latest that this station's trainer has reported.
+    pub validation_loss: Option<f32>,
     /// Whether the curve reaches back before this station's start, as far as anyone's does.
     has_earlier_curve: bool,
     /// The share of the time for which the node has lately been at work.
@@ -213,6 +217,7 @@ impl Telemetry {
             delivery_ms: worst.delivery_ms,
             step_ms: (sample.step_s * 1e3).ceil() as u32,
             loss: Some(sample.loss).filter(|loss| loss.is_finite()).unwrap_or(0.0),
+            validation_loss: self.validation_loss,
             rejected: self.event_stats.rejected,
         }
     }
@@ -333,9 +338,7 @@ impl Telemetry {
     }
 
     fn add_run_summary(&mut self, now: Micros, run_summary: RunSummary) {
-        if run_summary.steps_per_s > 0.0 && run_summary.loss != 0.0 {
-            self.curve.push(run_summary.elapsed_ms as f32 / 1e3, run_summary.loss);
-        }
+        self.losses.push(&run_summary);
         if self.run_summaries.len() == MAX_SUMMARIES {
             self.run_summaries.pop_front();
         }
@@ -343,8 +346,8 @@ impl Telemetry {
         self.run_summary_count += 1;
     }
 
-    fn add_earlier_curve(&mut self, curve: &Curve) {
-        self.curve.prepend(curve);
+    fn add_earlier_curve(&mut self, losses: &Losses) {
+        self.losses.prepend(losses);
         self.has_earlier_curve = true;
     }
 
@@ -395,7 +398,7 @@ impl Telemetry {
             self.run_summaries.back().filter(|_| is_new).map(|(_, latest)| latest.clone());
         let curve = self.has_earlier_curve && subscription.wants_curve && !subscription.has_curve;
         subscription.has_curve |= curve;
-        let curve = curve.then(|| self.curve.clone());
+        let curve = curve.then(|| self.losses.clone());
         let is_news = completed || !notes.is_empty() || run_summary.is_some() || curve.is_some();
         is_news.then_some(TelemetryMessage::Outward { complete, notes, run_summary, curve })
     }

@@ -6,7 +6,7 @@ use crate::origin::weighing::Pace;
 use crate::state::follower::Follower;
 use crate::timers::PING_INTERVAL;
 use crate::tree::Tree;
-use crate::{Condition, Curve, Micros, Repair, RunSummary, SECOND, StationId, StationMetrics};
+use crate::{Condition, Losses, Micros, Repair, RunSummary, SECOND, StationId, StationMetrics};
 
 /// What telemetry says of one station.
 #[derive(Clone, Debug, PartialEq)]
@@ -47,9 +47,9 @@ impl<'a> Monitor<'a> {
         self.telemetry.run_summaries.iter()
     }
 
-    /// The loss since the run began.
-    pub fn curve(self) -> &'a Curve {
-        &self.telemetry.curve
+    /// The losses since the run began.
+    pub fn losses(self) -> &'a Losses {
+        &self.telemetry.losses
     }
 
     /// When the newest seal arrived, or the station started.

@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use super::curve::Curve;
+use super::Losses;
 use crate::{MoveReason, StationId};
 
 /// How a station is doing, from best to worst.
@@ -105,6 +105,8 @@ pub struct StationMetrics {
     pub step_ms: u32,
     /// Its trainer's recent loss.
     pub loss: f32,
+    /// The validation loss that its trainer last reported.
+    pub validation_loss: Option<f32>,
     /// The messages that it has rejected since it started.
     pub rejected: u32,
 }
@@ -135,6 +137,8 @@ pub struct RunSummary {
     /// The mean loss, without the highest and the lowest tenth or station, so that a few cannot set it.
     /// Zero if no trainer gives its loss.
     pub loss: f32,
+    /// The same mean of the latest validation losses, over the stations that report one.
+    pub validation_loss: Option<f32>,
     /// All the trainers' steps together.
     pub steps_per_s: f32,
     /// Of [`StationMetrics::staleness`].
@@ -178,8 +182,8 @@ pub enum TelemetryMessage {
         notes: Vec<AgedNote>,
         /// A new run summary.
         run_summary: Option<RunSummary>,
-        /// The loss curve, if it was asked for.
-        curve: Option<Curve>,
+        /// The losses' curves, if they were asked for.
+        curve: Option<Losses>,
     },
 }
 
@@ -187,7 +191,9 @@ impl TelemetryMessage {
     /// Whether it is fit to be kept and summed.
     pub(crate) fn is_sane(&self) -> bool {
         let sane = |aged: &AgedNote| match &aged.note {
-            Note::StationMetrics(metrics) => metrics.loss.is_finite(),
+            Note::StationMetrics(metrics) => {
+                metrics.loss.is_finite() && metrics.validation_loss.is_none_or(f32::is_finite)
+            }
             Note::Repair(_) => true,
         };
         match self {
@@ -195,7 +201,8 @@ impl TelemetryMessage {
             TelemetryMessage::Outward { notes, run_summary, curve, .. } => {
                 notes.iter().all(sane)
                     && run_summary.iter().all(|b| b.loss.is_finite() && b.steps_per_s.is_finite())
-                    && curve.as_ref().is_none_or(Curve::is_sane)
+                    && run_summary.iter().filter_map(|b| b.validation_loss).all(f32::is_finite)
+                    && curve.as_ref().is_none_or(Losses::is_sane)
             }
         }
     }
@@ -209,9 +216,11 @@ impl RunSummary {
         stations: impl Iterator<Item = (Condition, Option<StationMetrics>)>,
     ) -> RunSummary {
         let mut conditions = [0; Condition::ALL.len()];
-        let (mut training, mut losses) = (Vec::new(), Vec::new());
+        let (mut training, mut losses, mut validations) = (Vec::new(), Vec::new(), Vec::new());
         for (condition, metrics) in stations {
             conditions[condition as usize] += 1;
+            // Stations validate on data of their own, so the mean would jump if one fell out of it.
+            validations.extend(metrics.and_then(|metrics| metrics.validation_loss).map(f64::from));
             let Some(metrics) =
                 metrics.filter(|metrics| metrics.step_ms > 0 && condition <= Condition::Slow)
             else {
@@ -220,18 +229,23 @@ impl RunSummary {
             losses.extend((metrics.loss != 0.0).then_some(f64::from(metrics.loss)));
             training.extend((condition != Condition::Idle).then_some(metrics));
         }
-        losses.sort_by(f64::total_cmp);
-        let outer = (losses.len() / 10).max(usize::from(losses.len() > 2));
-        let middle = &losses[outer..losses.len() - outer];
         RunSummary {
             elapsed_ms,
             conditions,
-            loss: (middle.iter().sum::<f64>() / middle.len().max(1) as f64) as f32,
+            loss: trimmed_mean(losses).unwrap_or(0.0),
+            validation_loss: trimmed_mean(validations),
             steps_per_s: training.iter().map(|metrics| 1e3 / metrics.step_ms as f32).sum(),
             staleness: percentiles(training.iter().map(|metrics| metrics.staleness).collect()),
             delivery_ms: percentiles(training.iter().map(|metrics| metrics.delivery_ms).collect()),
         }
     }
+}
+
+fn trimmed_mean(mut values: Vec<f64>) -> Option<f32> {
+    values.sort_by(f64::total_cmp);
+    let outer = (values.len() / 10).max(usize::from(values.len() > 2));
+    let middle = &values[outer..values.len() - outer];
+    middle.first().map(|_| (middle.iter().sum::<f64>() / middle.len() as f64) as f32)
 }
 
 fn percentiles(mut values: Vec<u32>) -> Percentiles {
@@ -256,11 +270,13 @@ mod tests {
             delivery_ms: 100,
             step_ms: 500,
             loss,
+            validation_loss: Some(2.0 * loss),
             rejected: 0,
         };
         let well = [2.0; 9].into_iter().chain([1e30]).map(|l| (Condition::Well, Some(metrics(l))));
         let run_summary = RunSummary::of(0, well.chain([(Condition::Silent, Some(metrics(9.0)))]));
         assert_eq!((run_summary.loss, run_summary.steps_per_s), (2.0, 20.0));
+        assert!(run_summary.validation_loss.is_some_and(|loss| loss < 6.0));
         assert_eq!(run_summary.conditions, [10, 0, 0, 0, 0, 0, 1]);
         let few = [2.0, 2.0, 1e30].map(|loss| (Condition::Well, Some(metrics(loss))));
         assert_eq!(RunSummary::of(0, few.into_iter()).loss, 2.0);

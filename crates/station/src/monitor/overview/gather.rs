@@ -25,7 +25,7 @@ impl Sources {
             .run_summaries()
             .map(|(at, run_summary)| summary(now - at, run_summary))
             .collect();
-        let curve = node.monitor().curve().points().to_vec();
+        let losses = node.monitor().losses().clone();
         drop(node);
 
         let stations: Vec<_> = station_statuses
@@ -42,18 +42,20 @@ impl Sources {
             incarnation: self.incarnation.to_string(),
             ailment: self.ailment(),
             diverging: status.diverging.map(|diverging| diverging.to_string()),
+            overfitting: losses.overfitting().map(|overfitting| overfitting.to_string()),
             complete,
             leader: status.rooted.then_some(head),
             round: status.round,
             round_ms: 1e3 * seconds(status.period),
             elapsed_s: chain.elapsed_ms() as f64 / 1e3,
-            planned_s: self.genesis.settings.planned_s,
+            planned_s: chain.planned_s(&self.genesis.settings),
             closed: status.closed,
             undrained: status.undrained,
             staleness_bound: round_params.map(|round_params| round_params.staleness_bound),
             refuse_after: round_params.map(|round_params| round_params.refuse_after),
             updates: Verdicts::in_metadata(chain.metadata()),
-            curve,
+            curve: losses.training.points().to_vec(),
+            validation_curve: losses.validation.points().to_vec(),
             recent,
             stations,
             repairs: group_by_cause(now, repairs.collect()),

@@ -18,6 +18,8 @@ pub struct Overview {
     pub ailment: Option<String>,
     /// What is wrong with the run's loss, if it has exploded or is well above its start.
     pub diverging: Option<String>,
+    /// How the validation loss has risen while the training loss fell, if it has.
+    pub overfitting: Option<String>,
     /// False for the first moments, until the other stations' notes have come.
     pub complete: bool,
     /// The leader, if the answering station has a path to one.
@@ -42,6 +44,8 @@ pub struct Overview {
     pub updates: Verdicts,
     /// `(seconds of training, loss)` since the run began.
     pub curve: Vec<(f32, f32)>,
+    /// The same for the validation loss, if any trainer reports one.
+    pub validation_curve: Vec<(f32, f32)>,
     /// The leader's last few minutes of run summaries, oldest first.
     pub recent: Vec<Summary>,
     /// Every station on the roster.

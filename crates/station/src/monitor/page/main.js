@@ -40,10 +40,11 @@ function showTiles({ stations, updates, recent, curve, staleness_bound }) {
   part("tiles").firstChild.classList.toggle("bad", tally(stations, "silent") > 0);
 }
 
-function showCharts({ curve, recent, elapsed_s, staleness_bound }) {
+function showCharts({ curve, validation_curve, recent, elapsed_s, staleness_bound }) {
   const short = (value) => `${+value.toPrecision(3)}`;
   const loss = { name: curve.length && short(curve.at(-1)[1]), kind: "median", points: curve };
-  drawChart(part("loss"), [loss], [0, Math.max(10, elapsed_s)], linear, short);
+  const validation = { name: validation_curve.length && `val ${short(validation_curve.at(-1)[1])}`, kind: "worst", points: validation_curve };
+  drawChart(part("loss"), [loss, validation], [0, Math.max(10, elapsed_s)], linear, short);
 
   const training = recent.filter((summary) => summary.delivery_ms.p50 > 0);
   const span = [-Math.max(30, training[0]?.ago_s ?? 0), 0];
@@ -103,6 +104,7 @@ function showStations({ stations, leader }) {
     ["link Mbit", (s) => +s.link_mbit.toPrecision(3), "number"],
     metric("step", (v) => milliseconds(v.step_ms)),
     metric("loss", lossOf),
+    metric("validation", (v) => v.validation_loss?.toPrecision(3)),
     metric("lag, rounds", (v) => v.lag_rounds),
     metric("staleness", (v) => v.staleness),
     metric("delivery", (v) => milliseconds(v.delivery_ms)),
@@ -140,7 +142,8 @@ function show(overview) {
     leader === null ? "no leader in reach" : `led by station ${leader}`,
     `as seen from station ${station}`,
   ].join(" · ");
-  const warning = overview.diverging ? `Warning: ${overview.diverging}.` : "";
+  const trouble = overview.diverging ?? overview.overfitting;
+  const warning = trouble ? `Warning: ${trouble}.` : "";
   part("banner").textContent = ailment ? `Station ${station} is not well: ${ailment}.` : warning;
   [showTiles, showTree, showCharts, showEvents, showStations].forEach((draw) => draw(overview));
 }

@@ -39,6 +39,7 @@ are from the code of the time. [results.md](results.md) has the latest ones.
 - [look-ahead.md](look-ahead.md): none, DANA, or a forecast for each station
 - [stale-gradients.md](stale-gradients.md): what limited the race, and four changes that took 40% off it
 - [link-bound-learning.md](link-bound-learning.md): staggered fragments and local steps
+- [habits.md](habits.md): schedulers, edited weights, validation, and what else PyTorch scripts do
 - [task-and-baselines.md](task-and-baselines.md): what we are measured against
 - [whitening.md](whitening.md), [speed-not-rate.md](speed-not-rate.md) and [weight-decay.md](weight-decay.md): the first optimiser, superseded by [optimiser.md](optimiser.md). The study's flags for it are gone
 

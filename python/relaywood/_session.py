@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import ctypes
 import json
 import logging
 import math
@@ -24,8 +23,6 @@ from ._news import Receipt, Status, UpdateId
 POLL_S = 0.02
 #: How often a station that is waiting says why.
 EXPLAIN_S = 10.0
-#: How often a station with a large model hands freed memory back to the system.
-TRIM_S = 5.0
 #: After the run, a station stays this long, and up to `LINGER_S[1]` for children that are behind.
 LINGER_S = (3.0, 3600.0)
 #: The longest that a script which never calls `finish` stays for the close.
@@ -68,7 +65,6 @@ class Session:
         self._closed = False
         # A large gradient is added up on another thread, while the next one is being computed.
         self._helper = ThreadPoolExecutor(1, "relaywood") if self._native.is_large() else None
-        self._trimmed_s = time.monotonic()
         self._submitting: Future[None] | None = None
         self._reading: _native.Reading | None = None
         self._left_out = 0
@@ -98,9 +94,6 @@ class Session:
             self._await_submission()
             self._read()
             self._submitting = self._helper.submit(self._submit, reading, gradients, loss)
-            if time.monotonic() > self._trimmed_s + TRIM_S:
-                self._trimmed_s = time.monotonic()
-                self._helper.submit(_trim_memory)
         else:
             self._submit(reading, gradients, loss)
             self._read()
@@ -241,9 +234,3 @@ def _loss_in(path: Path) -> float:
         return math.inf
     with safe_open(path, "np") as file:
         return float((file.metadata() or {}).get("validation_loss", math.inf))
-
-
-def _trim_memory() -> None:
-    """Each seal replaces a fragment, and glibc would keep the holes: over two bytes a parameter."""
-    if trim := getattr(ctypes.CDLL(None), "malloc_trim", None):
-        trim(0)

@@ -6,10 +6,14 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use relaywood_proto::{Change, Station, StationId, Stream, Trust};
+use relaywood_proto::{
+    Change, Direction, Forecast, Genesis, Limit, Plan, Station, StationId, Stream, Trust,
+};
 use relaywood_station::Error;
 use relaywood_station::deploy::{Card, Founding, Operator};
 use relaywood_task::Mlp;
+
+use crate::output::duration;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -177,6 +181,7 @@ impl Found {
         let genesis = operator.genesis();
         let (stations, parameters) = (genesis.roster.size(), genesis.settings.layout.parameters);
         println!("Founded '{}': {stations} stations, {parameters} parameters.", genesis.name);
+        println!("{}", forecast(genesis));
         let council: Vec<_> = genesis.council.iter().map(|id| name_of(&operator, *id)).collect();
         println!("Training begins once the council is up: {}.", council.join(", "));
         println!("Send {} to every station.", operator.invitation().display());
@@ -192,6 +197,23 @@ impl Found {
         mlp.export(&mlp.init(rand::random()), &path)?;
         Ok(path)
     }
+}
+
+/// The sweep that a run can expect, and what limits it.
+fn forecast(Genesis { settings, roster, council, .. }: &Genesis) -> String {
+    let plan = Plan::new(settings, roster, council, &Default::default());
+    let Forecast { sweep, limit, busiest } = plan.forecast(settings, roster);
+    let Station { name, link_mbit, .. } = &roster.0[busiest.station.index()];
+    let verb = if busiest.direction == Direction::Up { "send" } else { "receive" };
+    let reason = match limit {
+        Limit::Link => format!("what {name} must {verb} at {link_mbit} Mbit/s"),
+        Limit::Arithmetic => "the arithmetic of a step".to_owned(),
+        Limit::Settings => "the settings".to_owned(),
+        Limit::Learning | Limit::Overload => "how fast the stations step".to_owned(),
+    };
+    let (about, sweep_s) =
+        (if limit == Limit::Learning { "at least" } else { "about" }, sweep as f64 / 1e6);
+    format!("Expect an optimiser step to take {about} {}, limited by {reason}.", duration(sweep_s))
 }
 
 fn name_of(operator: &Operator, id: StationId) -> String {

@@ -67,8 +67,8 @@ pub(crate) const LARGE_MODEL: usize = 1 << 23;
 pub(crate) const WORKED_PER_US: usize = 4;
 /// What one parameter of a sealed sum is assumed to take before any has been measured.
 pub(crate) const NOMINAL_BITS: f32 = 5.0;
-/// The same, for a change on the coarse stream.
-pub(crate) const COARSE_BITS: f32 = 1.0;
+/// The same, for a change on the coarse stream, and for the narrowest update.
+pub(crate) const COARSE_BITS: f32 = 0.9;
 /// A run gets the coarse stream if whole sums would make a sweep longer than this.
 pub(crate) const LONGEST_FULL_SWEEP_S: f32 = 5.0;
 /// The quantisation step there, against an update's root mean square. An update then takes a bit a value too.
@@ -95,6 +95,12 @@ pub(crate) const ELECTION_DOUBLINGS: u32 = 4;
 /// The seals that must be on time before a leader whose predecessor resigned may do so too. Until then
 /// the trouble is likely to be everyone's, and another election would only add to it.
 pub(crate) const PROBATION_SEALS: usize = 20;
+/// What a leader has found its link to need wears off over about this many rounds.
+pub(crate) const NEED_MEMORY_ROUNDS: Micros = 64;
+/// The most appends on their way to a member that is in step.
+pub(crate) const MAX_IN_FLIGHT: usize = 64;
+/// The same, for one that is catching up. No commit waits for those, so they must not crowd out the rest.
+pub(crate) const MAX_IN_FLIGHT_BEHIND: usize = 4;
 /// A member's link is slow if this many messages wait on it. That is three rounds' worth.
 pub(crate) const SLOW_BACKLOG: u32 = 6;
 /// For about how many seconds a member with a slow link is sent no entries.
@@ -154,6 +160,15 @@ pub(crate) const NEAR_S: f32 = 0.005;
 pub(crate) const FAR_S: f32 = 0.04;
 /// The processor time assumed for serving one child for one round.
 pub(crate) const SERVE_S: f32 = 0.000_1;
+/// A relay's link is filled this much less than a leaf's. It also has stragglers and orphans to carry.
+pub(crate) const RELAY_SHARE: f32 = 0.85;
+/// It is planned to be filled less still, as some branches turn out larger than was expected.
+pub(crate) const PLANNED_SHARE: f32 = 0.9 * RELAY_SHARE;
+/// On the coarse stream, one link in this many may be too slow for the rounds, and at least one in a run of
+/// [`FEWEST_WITH_AN_ODD_LINK`]. Those stations live on merged changes.
+pub(crate) const ODD_LINKS_ONE_IN: usize = 50;
+/// In a smaller run, one station has too much of the data to be left behind on purpose.
+pub(crate) const FEWEST_WITH_AN_ODD_LINK: usize = 12;
 /// How many choices are kept connected while all is well: the planned parent and one fallback.
 pub(crate) const KEPT_WARM: usize = 2;
 /// Seals reach some stations a moment before others, so a smaller lead than this shows nothing.

@@ -34,6 +34,7 @@ mod tree;
 mod wire;
 
 pub use council::CouncilMessage;
+pub use council::period::Limit;
 pub use council::table::Row;
 pub use guard::{Debt, Sponsors, WorkReport};
 pub use io::reason::MoveReason;
@@ -59,7 +60,7 @@ pub use telemetry::{
     Bottleneck, Condition, Curve, Losses, Monitor, Overfitting, Percentiles, Repair, RunSummary,
     StationMetrics, StationStatus, Status, Stopwatch, TelemetryMessage, Timing,
 };
-pub use tree::plan::{Choice, Plan};
+pub use tree::plan::{Busiest, Choice, Direction, Forecast, Plan};
 pub use wire::decoding::Decoder;
 pub use wire::ids::{
     Digest, FragmentId, Incarnation, MS, Micros, PublicKey, Round, SECOND, Signature, StationId,

@@ -451,7 +451,7 @@ impl Node {
             tree.time_arrival(cx, place, Route::Raft, message.sent_at());
         }
         // If most members stop hearing a leader that they have caught out, they elect another.
-        if !(message.claims_the_lead() && guard.has_caught(cx, peer)) {
+        if !(message.claims_the_lead() && guard.has_caught(cx, message.author(peer))) {
             consensus.handle_message(cx, follower, tree.path(cx).1, peer, message);
         }
     }
@@ -608,7 +608,7 @@ impl Node {
                 sealed
                     .into_iter()
                     .for_each(|sealed| follower.keep(sealed, !relay.guests().is_empty()));
-                if applied.reshapes_tree() {
+                if applied.reshapes_tree() || tree.plan().has_old_leader(follower.chain()) {
                     self.replan();
                 }
             }

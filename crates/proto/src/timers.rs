@@ -31,6 +31,8 @@ pub(crate) const MAX_JITTER_MARGIN: Micros = 300 * MS;
 /// The most that it leaves for a parcel being slower than a ping, within two to eight rounds. The horizon
 /// is not moved much further than that for a partly trusted station.
 pub(crate) const MAX_PARCEL_MARGIN: Micros = 2 * SECOND;
+/// How long a member gets its seals along the tree as well as from Raft, after it has had to catch up.
+pub(crate) const NEEDY_FOR: Micros = 2 * SECOND;
 /// After sums have queued for a link, it gets only sealed ones for this long.
 pub(crate) const SEALS_ONLY_FOR: Micros = 5 * SECOND;
 /// On the coarse stream, changes that are older than this and have been followed by others are merged.

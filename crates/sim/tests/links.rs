@@ -1,7 +1,10 @@
-//! A station that cannot keep up slows itself alone, in virtual time.
+//! The run fits its links, and a station that cannot keep up slows itself alone. All in virtual time.
 
-use relaywood_proto::{Bottleneck, MS, Micros, SECOND, StationId, Status};
-use relaywood_sim::{Fault, Harm, Scenario, Target, World};
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use relaywood_proto::{Bottleneck, Lane, MS, Message, Micros, SECOND, StationId, Status};
+use relaywood_sim::{Fault, Happening, Harm, Loss, Scenario, Target, World, sweep};
 
 const FAULT_AT: Micros = 10 * SECOND;
 const CALM_AT: Micros = 45 * SECOND;
@@ -84,4 +87,89 @@ fn rounds_lengthen_until_everyone_keeps_up_if_every_link_is_slow() {
         }
         world.run().unwrap();
     }
+}
+
+/// Equal links, on which a leader that fed the whole council would be by far the busiest station.
+fn with_equal_links(mut scenario: Scenario, seats: u32) -> Scenario {
+    scenario.set_model(4000, 2);
+    (scenario.settings.council_size, scenario.settings.round_ms) = (Some(seats), None);
+    (scenario.settings.min_diameter, scenario.as_bytes) = (0, false);
+    scenario.machines.iter_mut().for_each(|machine| machine.link_mbit = 0.8);
+    scenario
+}
+
+#[test]
+fn members_pass_entries_on_so_that_each_gets_one_copy_and_the_leader_sends_few() {
+    for is_coarse in [false, true] {
+        let mut scenario = with_equal_links(Scenario::quiet(9, 1), 7);
+        if is_coarse {
+            scenario.use_coarse_stream();
+        }
+        let mut world = World::new(scenario);
+        world.run_until(FAULT_AT).unwrap();
+        let (sent, first) = (Rc::new(RefCell::new(Vec::new())), world.record().round());
+        let sink = sent.clone();
+        world.watch(move |_, station, what| {
+            if let Happening::Sent { link, message, bytes: 500.., .. } = what
+                && message.lane() == Lane::Bulk
+                && !matches!(message, Message::Parcel(_))
+            {
+                sink.borrow_mut().push((station, link.peer()));
+            }
+        });
+        world.run_until(2 * FAULT_AT).unwrap();
+
+        let (sent, rounds) = (sent.take(), world.record().round().since(first) as f32);
+        let leader = world.resolve(&Target::Leader)[0];
+        let council = world.record().council();
+        let to_members = sent.iter().filter(|(from, to)| *from == leader && council.contains(to));
+        let copies = to_members.count() as f32 / rounds;
+        assert!((0.9..3.1).contains(&copies), "the leader sends {copies} copies");
+        for member in council.iter().filter(|id| **id != leader) {
+            let copies = sent.iter().filter(|(_, to)| to == member).count() as f32 / rounds;
+            assert!((0.9..1.1).contains(&copies), "member {member} gets {copies} copies");
+        }
+    }
+}
+
+/// The leader then feeds the orphans itself, five copies in place of three, and rounds grow to match.
+#[test]
+fn sealing_goes_on_when_a_member_that_feeds_others_fails() {
+    let kill = Harm::Crash { loss: Loss::Unsynced, silent: true };
+    for harm in [kill, Harm::Pause, Harm::SlowDisk, Harm::SlowLink(0.05)] {
+        let calm_at = 3 * FAULT_AT;
+        let mut world =
+            World::new(with_equal_links(Scenario { calm_at, ..Scenario::quiet(7, 1) }, 7));
+        world.run_until(FAULT_AT).unwrap();
+        let feeds =
+            |id: &StationId| status(&world, *id).depth == 1 && status(&world, *id).children > 0;
+        let target = Target::Stations(vec![(0..7).map(StationId).find(feeds).unwrap()]);
+        world.inject(Fault { at: FAULT_AT + MS, span: calm_at, target, harm }).unwrap();
+        world.run_until(calm_at).unwrap();
+
+        let seals = world.record().seals.iter().filter(|sealed| sealed.at > FAULT_AT - SECOND);
+        let times: Vec<_> = seals.map(|sealed| sealed.at).chain([calm_at]).collect();
+        let silence = times.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap();
+        let kept =
+            rounds_per_s(&world, FAULT_AT, calm_at) / rounds_per_s(&world, FAULT_AT / 2, FAULT_AT);
+        assert!(silence < 2 * SECOND && kept > 0.6, "{harm:?}: {silence} us, {kept} of the rounds");
+        world.run().unwrap();
+    }
+}
+
+/// `LINK_SEEDS=2000` tries more.
+#[test]
+fn random_faults_break_no_promise_where_the_links_set_the_pace() {
+    let seeds = std::env::var("LINK_SEEDS").map_or(6, |seeds| seeds.parse().unwrap());
+    let draw = |seed| {
+        let fits =
+            |one: &Scenario| (5..=8).contains(&one.machines.len()) && one.calm_at <= 20 * SECOND;
+        with_equal_links((seed * 1000..).map(Scenario::draw).find(fits).unwrap(), 5)
+    };
+    let mut failures = Vec::new();
+    sweep(draw, 0..seeds, 2, |seed, violation| {
+        failures.push(format!("seed {seed}: {violation}"));
+        true
+    });
+    assert!(failures.is_empty(), "{failures:#?}");
 }

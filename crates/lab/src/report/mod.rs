@@ -115,7 +115,7 @@ impl Report {
             scenario,
             parameters: genesis.settings.layout.parameters,
             fragments,
-            bottleneck_mbit: plan.bottleneck_mbit().into(),
+            bottleneck_mbit: plan.bottleneck_mbit(&genesis.settings, &genesis.roster).into(),
             norm_bound,
             roster: &genesis.roster,
             founding_council: &genesis.council,

@@ -31,6 +31,7 @@ pub(crate) struct Consensus {
 /// The council's seats, and how their links are. See [`Circumstances`] for each field.
 pub(crate) struct Members {
     pub seats: Vec<StationId>,
+    pub feeders: Vec<(StationId, StationId)>,
     pub round_trip: Micros,
     pub others_backing_off: Vec<StationId>,
     pub backing_off: bool,
@@ -197,6 +198,7 @@ impl Consensus {
             logged: follower.durable_round().filter(|_| cx.settings().is_coarse()),
             round_trip: members.round_trip,
             relying,
+            feeders: &members.feeders,
             others_backing_off: &members.others_backing_off,
             backing_off: members.backing_off,
             lacks_optimiser: self.keeper.missing(follower.chain()).next().is_some(),
@@ -384,7 +386,7 @@ impl Consensus {
 
     pub fn may_seal(&self, cx: &Context, chain: &Chain, summary: &Summary) -> bool {
         self.leader.as_ref().is_some_and(|leader| leader.may_seal(cx, chain, summary))
-            && !self.seat().is_some_and(Council::is_winding_up)
+            && !self.seat().is_some_and(Council::must_hold_back)
     }
 
     /// Puts off the next round.

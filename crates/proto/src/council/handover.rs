@@ -5,11 +5,12 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use super::leading::Office;
 use super::log::Log;
 use super::raft::Kind;
 use super::wire::{Body, RaftMessage};
 use super::{Council, send};
-use crate::config::PROBATION_SEALS;
+use crate::config::{LINK_SHARE, NEED_MEMORY_ROUNDS, PROBATION_SEALS};
 use crate::io::effects::Effects;
 use crate::timers::{ELECTION_TICKS, STAGGER_TICKS};
 use crate::{Micros, StationId};
@@ -25,7 +26,13 @@ pub(super) struct Pace {
     /// The last entry that each member says it has received, and when it said so.
     received: BTreeMap<StationId, (u64, Micros)>,
     probation: usize,
-    is_lost: bool,
+    /// If a majority answers, and has yet to receive an entry that is late: by how much.
+    overrun: Option<Micros>,
+    /// The length of round at which that last happened. It wears off.
+    need: Micros,
+    /// The length of a round, and what it last was with no such need.
+    period: Micros,
+    free_period: Micros,
 }
 
 impl Pace {
@@ -33,14 +40,24 @@ impl Pace {
         Pace { probation: if follows_resignation { PROBATION_SEALS } else { 0 }, ..Pace::default() }
     }
 
-    /// A seal may take its round's length. Overdue rounds come in a burst, and queue for their turns.
-    pub fn note_proposal(&mut self, index: u64, period: Micros) {
-        self.last_due = (self.clock + period).max(self.last_due + period * 4 / 5);
+    /// A seal may take its round's length for each of the `hops` to the furthest member. Overdue rounds come
+    /// in a burst, and queue for their turns.
+    pub fn note_proposal(&mut self, index: u64, period: Micros, hops: Micros) {
+        self.last_due = (self.clock + hops * period).max(self.last_due + period * 4 / 5);
         self.awaited.push_back((index, self.last_due));
+        (self.period, self.need) = (period, self.need - self.need / NEED_MEMORY_ROUNDS);
+        if (self.need as f32) < LINK_SHARE * LINK_SHARE * period as f32 {
+            self.free_period = period;
+        }
     }
 
     pub fn note_receipt(&mut self, member: StationId, index: u64) {
         self.received.insert(member, (index, self.clock));
+    }
+
+    /// The last entry that a member has said it has received.
+    pub fn received(&self, member: StationId) -> Option<u64> {
+        self.received.get(&member).map(|(index, _)| *index)
     }
 
     /// Lets a tick pass. A seal is late when it is overdue by as long as members wait for a silent leader.
@@ -63,19 +80,34 @@ impl Pace {
             self.probation = PROBATION_SEALS;
         }
         // Members that have fallen silent say nothing about our link. Raft deals with that.
-        self.is_lost = is_late && self.probation == 0 && most(&|(_, at)| *at > long_ago);
+        let is_overrun = is_late && most(&|(_, at)| *at > long_ago);
+        self.overrun = self.awaited.front().filter(|_| is_overrun).map(|(_, due)| long_ago - due);
+        if is_overrun {
+            self.need = self.need.max(self.period);
+        }
     }
 }
 
 impl Council {
-    /// Whether this member leads, and its link cannot get the seals out in time.
-    pub fn has_lost_pace(&self) -> bool {
-        self.office.as_ref().is_some_and(|office| office.pace.is_lost)
+    /// Whether this member leads, and its link cannot get the seals out in time. Where the links set the pace,
+    /// any burst makes seals late. A `patient` leader first tries rounds that are a little longer.
+    pub fn has_lost_pace(&self, patient: bool) -> bool {
+        let Some(Office { pace, .. }) = &self.office else { return false };
+        let is_hopeless = |by: Micros| by > 4 * pace.period || pace.period > 2 * pace.free_period;
+        pace.probation == 0 && pace.overrun.is_some_and(|by| !patient || is_hopeless(by))
     }
 
-    /// Whether this leader is about to resign, and so must propose no more seals.
-    pub fn is_winding_up(&self) -> bool {
-        self.office.as_ref().is_some_and(|office| office.winding_up_since.is_some())
+    /// The length of round that this leader's link has lately been too slow for. It matters only to a leader
+    /// that has stayed on, because no other would do better.
+    pub fn measured_need(&self) -> Micros {
+        self.office.as_ref().map_or(0, |office| office.pace.need)
+    }
+
+    /// Whether this leader must propose no seal now: it is about to resign, or one more would only queue.
+    pub fn must_hold_back(&self) -> bool {
+        let holds_back =
+            |office: &Office| office.winding_up_since.is_some() || office.pace.overrun.is_some();
+        self.office.as_ref().is_some_and(holds_back)
     }
 
     /// Whether this member's disk rules it out as the leader from now on.

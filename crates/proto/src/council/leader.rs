@@ -5,20 +5,25 @@ use super::{Council, Quorum};
 use crate::config::{MAX_WINDOW, PAYOUT_SWEEPS};
 use crate::council::sealer::{Desk, Sealer};
 use crate::council::table::{Summary, Table};
+use crate::council::widths::Widths;
 use crate::guard::Quarantines;
 use crate::io::context::{Context, Place};
 use crate::relay::Relay;
 use crate::state::certificates;
 use crate::state::follower::Follower;
 use crate::timers::{DRAIN_WAIT, MEMBER_TIMEOUT};
-use crate::{AdminCommand, Amendment, Chain, Micros, Report, Round, Row, SECOND, StationId};
+use crate::{
+    AdminCommand, Amendment, Chain, Micros, Report, Roster, Round, Row, SECOND, StationId,
+};
 
 /// What the leader asks of whoever shapes the tree. Any answers are safe.
 pub(crate) trait TreePolicy {
-    /// The rate that the busiest link has for one vector a round.
-    fn bottleneck_mbit(&self) -> f32;
-    /// The length of round that counts as needed, given the stations' own `needs` and the present `period`.
-    fn measured_need(&self, now: Micros, needs: &[Micros], period: Micros) -> Micros;
+    /// The time for which vectors of these widths fill the busiest link.
+    fn planned_need(&self, roster: &Roster, widths: Widths) -> Micros;
+    /// The speed that the leader's link is taken to have.
+    fn leader_mbit(&self) -> f32;
+    /// The length of round that counts as needed, given the stations' own `needs`.
+    fn measured_need(&self, now: Micros, needs: &[Micros]) -> Micros;
     /// The demotions and changes of sponsor for the seal after `tip`.
     fn amendments(
         &mut self,
@@ -133,7 +138,12 @@ impl Leader {
         // This comes after the others, which were worked out for the roster as it was.
         amendments.extend(self.commanded_amendment(cx, chain, table));
         let Some(sealer) = &mut self.sealer else { return };
-        let tree = &*briefing.tree;
+        let (tree, widths) = (&*briefing.tree, sealer.widths(cx.settings()));
+        // Orphans end up at the leader, so it may have far more to carry than the plan says.
+        let children = Vec::from_iter(relay.present_children(cx));
+        let seals = children.iter().filter(|child| !child.by_raft).count();
+        let our_bits = widths.at_leader(children.len(), seals, council.fed_directly());
+        let our_need = council.measured_need().max((our_bits / tree.leader_mbit()) as Micros);
         let desk = Desk {
             me: cx.me,
             settings: &cx.genesis.settings,
@@ -142,8 +152,8 @@ impl Leader {
             keeper,
             report,
             summary,
-            bottleneck_mbit: tree.bottleneck_mbit(),
-            measured_need: tree.measured_need(cx.now, &summary.needs, sealer.schedule().period),
+            planned_need: tree.planned_need(chain.roster(), widths),
+            measured_need: tree.measured_need(cx.now, &summary.needs).max(our_need),
             term: self.term,
             stable: stable_round(chain, table, &quorum, self.term, sealer.first_round),
         };

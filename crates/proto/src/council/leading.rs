@@ -1,6 +1,7 @@
 //! What a member does only while it leads.
 
 use std::collections::BTreeMap;
+use std::iter::successors;
 
 use bytes::Bytes;
 
@@ -8,9 +9,12 @@ use super::handover::Pace;
 use super::seats::{Move, Watch};
 use super::wire::{Body, Position, Purpose};
 use super::{Circumstances, Council, send};
-use crate::config::{FED_AHEAD, SLOW_BACKLOG, SPARED_REVIEWS};
+use crate::config::{FED_AHEAD, MAX_IN_FLIGHT, MAX_IN_FLIGHT_BEHIND, SLOW_BACKLOG, SPARED_REVIEWS};
 use crate::io::effects::Effects;
 use crate::{Amendment, Chain, Link, Micros, SECOND, Seal, Settings, StationId};
+
+/// Parents can form a cycle for a moment, so a way through the feeders is followed no further than this.
+const MAX_HOPS: usize = 4;
 
 /// One term as leader.
 pub(super) struct Office {
@@ -24,6 +28,8 @@ pub(super) struct Office {
     reviewed_at: Micros,
     /// Members with slow links that are sent no entries for now, and for how many more reviews.
     spared: BTreeMap<StationId, u32>,
+    /// Members whose entries should come through another, each with that one.
+    pub feeders: BTreeMap<StationId, StationId>,
     /// Since when each member's link has had a queue.
     queued_since: BTreeMap<StationId, Micros>,
     /// The last entry at some recent moment, and that moment. It should commit soon after.
@@ -48,8 +54,11 @@ impl Council {
         self.leading_term() == Some(self.log().committed().term)
     }
 
-    /// Whether Raft is taking every committed seal to this member as it goes.
+    /// Whether Raft is taking every committed seal to this member as it goes, by way of this station.
     pub fn feeds(&self, member: StationId) -> bool {
+        if self.office.is_none() {
+            return self.has_passed_all(member);
+        }
         let progress = self.raft.replication(member).filter(|_| self.is_established());
         let committed = self.log().committed().index;
         progress.is_some_and(|progress| {
@@ -59,9 +68,11 @@ impl Council {
         })
     }
 
-    /// Whether this member leads, and knows of any entry on that one's disk.
+    /// Whether this member leads, and knows of any entry on that one's disk, or has passed it entries
+    /// since it last started.
     pub fn has_stored(&self, member: StationId) -> bool {
         self.raft.replication(member).is_some_and(|progress| progress.matched > 0)
+            || self.passing.passed.contains_key(&member)
     }
 
     /// Whether to hold back entries from a member. One that gets its seals along the tree may have a
@@ -76,7 +87,11 @@ impl Council {
         let taken = self.leading_term().is_some() && self.raft.propose(purpose, proposal);
         if let Some(office) = self.office.as_mut().filter(|_| taken) {
             let index = self.raft.last().index;
-            office.pace.note_proposal(index, seal.period_us.into());
+            let hops = |member| {
+                successors(Some(member), |id| office.feeders.get(*id)).take(MAX_HOPS).count()
+            };
+            let hops = office.feeders.keys().map(hops).max().unwrap_or(1);
+            office.pace.note_proposal(index, seal.period_us.into(), hops as Micros);
         }
         taken
     }
@@ -146,6 +161,7 @@ impl Council {
                 admissions: BTreeMap::new(),
                 reviewed_at: now,
                 spared: BTreeMap::new(),
+                feeders: BTreeMap::new(),
                 queued_since: BTreeMap::new(),
                 awaited: (0, now),
             };
@@ -154,6 +170,22 @@ impl Council {
         let Some(office) = &mut self.office else { return };
         if office.awaited.0 <= self.raft.committed_index() {
             office.awaited = (self.raft.last().index, now);
+        }
+        // A feeder that has stopped passing entries on may be why they do not commit.
+        let period = around.chain.head().map_or(0, |seal| Micros::from(seal.period_us));
+        let is_stuck = now - office.awaited.1 > timeout + 4 * period;
+        office.feeders = around.feeders.iter().copied().filter(|_| !is_stuck).collect();
+        let members = Vec::from_iter(self.raft.log().applied.members());
+        let committed = self.raft.committed_index();
+        let is_behind = |id: &StationId| {
+            office.pace.received(*id).is_some_and(|last| last + FED_AHEAD / 4 < committed)
+        };
+        let is_queued = |id: &StationId| (3..u32::MAX).contains(&effects.backlog(Link::Out(*id)));
+        let is_crowded = members.iter().any(|id| !is_behind(id) && is_queued(id));
+        for member in &members {
+            let most_behind = if is_crowded { 1 } else { MAX_IN_FLIGHT_BEHIND };
+            let most = if is_behind(member) { most_behind } else { MAX_IN_FLIGHT };
+            self.raft.limit_in_flight(*member, most);
         }
         // A learner that was spared would fall behind, queue again when it was next fed, and never vote.
         for &member in &self.raft.log().applied.voters {

@@ -13,12 +13,13 @@
 //! | `quorum`, `promise` | how many must say it, and what they promise by it |
 //! | `outsider` | what a station with no seat keeps, and answers |
 //! | `leading` | what only a leader does |
+//! | `passing` | how one member passes the leader's entries on to another |
 //! | `handover` | when a leader makes way for another |
 //! | `seats` | who sits, and how a member is replaced |
 //! | `keeper`, `optimiser` | the optimiser's state and its step, on the coarse stream |
 //! | `log`, `wire` | the log and the messages, in our own encoding |
 //! | `raft` | the library, which no other file names |
-//! | `sealer`, `period`, `table`, `participation` | on the leader: the next seal, from how the stations are doing |
+//! | `sealer`, `period`, `widths`, `table`, `participation` | on the leader: the next seal, from how the stations are doing |
 
 mod consensus;
 mod election;
@@ -30,6 +31,7 @@ mod log;
 mod optimiser;
 mod outsider;
 pub(crate) mod participation;
+mod passing;
 pub(crate) mod period;
 mod promise;
 mod quorum;
@@ -38,6 +40,7 @@ mod rejoin;
 pub(crate) mod sealer;
 pub(crate) mod seats;
 pub(crate) mod table;
+pub(crate) mod widths;
 mod wire;
 mod witnesses;
 mod writes;
@@ -51,6 +54,7 @@ use self::leading::Office;
 use self::log::Log;
 pub(crate) use self::log::founding_log;
 pub(crate) use self::outsider::Outsider;
+use self::passing::Passing;
 pub(crate) use self::promise::Promise;
 pub(crate) use self::quorum::Quorum;
 use self::raft::{Kind, Outgoing, Raft};
@@ -81,6 +85,8 @@ pub(crate) struct Circumstances<'a> {
     pub round_trip: Micros,
     /// On the leader, the members that get their seals from Raft alone, and not along the tree too.
     pub relying: &'a [StationId],
+    /// Members whose entries should come through another, each with that one.
+    pub feeders: &'a [(StationId, StationId)],
     /// The other members that have found their links too slow.
     pub others_backing_off: &'a [StationId],
     /// Whether our link has proved too slow for a leader.
@@ -97,6 +103,7 @@ pub(crate) struct Council {
     /// Whether this is the station's first start in the run, or it has just founded an epoch.
     is_new: bool,
     office: Option<Office>,
+    passing: Passing,
     writes: Writes,
     timer: Timer,
     /// The last term whose leader is known to have resigned.
@@ -141,6 +148,7 @@ impl Council {
             nonce,
             is_new: false,
             office: None,
+            passing: Passing::default(),
             writes: Writes::new(now),
             timer: Timer::new(now),
             resigned_term: None,
@@ -249,11 +257,17 @@ impl Council {
         if let Some(office) = &mut self.office {
             office.watch.heard(now, from);
         }
-        match (message.0, &mut self.rejoin) {
+        let (from, body) = match message.0 {
+            Body::Passed { leader, append } => (leader, Body::Raft(append)),
+            body => (from, body),
+        };
+        match (body, &mut self.rejoin) {
+            (Body::Pass { to, append }, _) => self.handle_pass(from, to, append),
             (Body::Rejoin { nonce, raise_to, committed }, _) => {
                 self.raft.raise_term(raise_to);
                 self.raft.learn_commit(committed);
                 self.begin_admission(from, nonce);
+                self.passing.passed.remove(&from);
                 send(from, Body::Standing { nonce, standing: self.standing() }, effects);
             }
             (Body::Standing { nonce, standing }, Rejoin::Asking(inquiry))
@@ -323,6 +337,7 @@ impl Council {
         self.advance_rejoin(now, around, timeout, effects);
         self.tick(now, around, timeout, effects);
         self.advance_writes(now, effects);
+        self.advance_passing(now, effects);
         self.advance_office(now, (around, timeout), effects);
         self.compact(around, effects);
     }
@@ -351,8 +366,11 @@ impl Council {
             let is_streaming = self.raft.replication(to).is_some_and(|member| member.is_streaming);
             let room = if is_streaming { 64 } else { 1 };
             let backlog = effects.backlog(Link::Out(to));
-            if outgoing.kind() == Some(Kind::Append) && (backlog >= room || self.spares(to)) {
+            let is_append = outgoing.kind() == Some(Kind::Append);
+            if is_append && (backlog >= room || self.spares(to)) {
                 self.raft.note_unsent(to);
+            } else if let Some(feeder) = self.feeder(to).filter(|_| is_append) {
+                send(feeder, Body::Pass { to, append: outgoing.sent_at(now).emptied() }, effects);
             } else {
                 let mut message = outgoing.sent_at(now);
                 // Raft leaves this field unused. It tells the leader what has arrived, synced or not.

@@ -48,8 +48,10 @@ pub(crate) fn choose(settings: &Settings, needs: Needs) -> (Micros, Limit) {
     let with_room = |time: Micros| (time as f32 / LINK_SHARE) as Micros;
     // A round cannot be cut short, so one wild report of delays must not make a very long one.
     let for_learning = for_learning(settings, needs).min(needs.present * 3 / 2).max(MIN_PERIOD);
+    // On the coarse stream only the council takes the optimiser's step, and it has threads to spare for that.
+    let for_arithmetic = settings.layout.work_time() / if settings.is_coarse() { 6 } else { 2 };
     let mut chosen = (for_learning, Limit::Learning)
-        .max((settings.layout.work_time() / 2, Limit::Arithmetic))
+        .max((for_arithmetic, Limit::Arithmetic))
         .max((with_room(needs.planned), Limit::Link));
     if needs.measured as f32 > FULL_LINK * chosen.0 as f32 {
         let most = chosen.0.saturating_mul(MAX_STRETCH);
@@ -60,19 +62,22 @@ pub(crate) fn choose(settings: &Settings, needs: Needs) -> (Micros, Limit) {
 
 /// The shortest round that is of use, given how late the gradients are anyway.
 fn for_learning(settings: &Settings, Needs { survey, reach, .. }: Needs) -> Micros {
-    // The slowest tenth are left out, and always the slowest one.
-    let latency_s = survey.commit_latency_s((1.0 - 1.5 / reach as f32).min(0.9));
+    // The slowest station is always left out.
+    let latency_s = |share: f32| survey.commit_latency_s(share.min(1.0 - 1.5 / reach as f32));
     let fragments = settings.layout.fragments as f32;
     let for_steps_s = tune::sweep_s(survey, &Recipe::DEFAULT) / fragments;
     // With a large model, a long commit latency is a station that is catching up. Nobody waits for that.
-    let for_window_s =
-        if settings.layout.is_large() { 0.0 } else { latency_s / ROUNDS_PER_COMMIT_LATENCY as f32 };
+    let for_window_s = if settings.layout.is_large() {
+        0.0
+    } else {
+        latency_s(2.0 / 3.0) / ROUNDS_PER_COMMIT_LATENCY as f32
+    };
     // A limit that the user set in sweeps must not catch trainers for being slow. A very small one would
     // need rounds as long as the gradient delay, and one stall would then slow the run for long.
     let limit = settings.staleness_bound.or(settings.refuse_after).filter(|bound| *bound > 2);
     let for_limit_s = limit.map_or(0.0, |bound| {
         let spare = (bound / 2).min(3);
-        1.25 * (survey.step_s(0.98) + latency_s) / (bound - spare) as f32 / fragments
+        1.25 * (survey.step_s(0.98) + latency_s(0.9)) / (bound - spare) as f32 / fragments
     });
     micros(for_steps_s.max(for_window_s).max(for_limit_s))
 }

@@ -14,6 +14,7 @@ use raft::{
 
 use super::log::{HardState, Log};
 use super::wire::{Base, Entry, Position, Purpose, RaftMessage, SeatChange};
+use crate::config::MAX_IN_FLIGHT;
 use crate::timers::{ELECTION_TICKS, HEARTBEAT_TICKS};
 use crate::{Micros, StationId, encode};
 
@@ -82,7 +83,7 @@ impl Raft {
             heartbeat_tick: HEARTBEAT_TICKS,
             max_election_tick: usize::MAX,
             max_size_per_msg: 16 << 10,
-            max_inflight_msgs: 64,
+            max_inflight_msgs: MAX_IN_FLIGHT,
             check_quorum: true,
             pre_vote: true,
             ..Config::default()
@@ -281,6 +282,11 @@ impl Raft {
         progress.become_probe();
         progress.next_idx = next;
         true
+    }
+
+    /// Limits the appends that may be on their way to a member.
+    pub fn limit_in_flight(&mut self, member: StationId, most: usize) {
+        self.node.raft.adjust_max_inflight_msgs(raft_id(member), most);
     }
 
     /// Takes word that an append to the member was not sent.

@@ -18,6 +18,7 @@ use crate::council::optimiser::Optimiser;
 use crate::council::participation::Participation;
 use crate::council::period::{self, Needs};
 use crate::council::table::Summary;
+use crate::council::widths::Widths;
 use crate::relay::sums::{Open, Sum};
 use crate::state::bound::bounded;
 use crate::state::replay::{Proposal, audit};
@@ -39,7 +40,7 @@ pub(crate) struct Desk<'a> {
     pub keeper: &'a Keeper,
     pub report: &'a Report,
     pub summary: &'a Summary,
-    pub bottleneck_mbit: f32,
+    pub planned_need: Micros,
     pub measured_need: Micros,
     pub term: u64,
     pub stable: Round,
@@ -66,6 +67,8 @@ pub(crate) struct Sealer {
     round_bytes: f32,
     /// The same, for the exact sum. On the coarse stream that goes inward, and to the council.
     sum_bytes: f32,
+    /// How many rounds have gone into those means. They start as guesses.
+    measured: u32,
     /// The moment at which the training clock read zero.
     clock_zero: Micros,
     /// When a round last had a vector in it.
@@ -98,6 +101,7 @@ impl Sealer {
             target_period: period,
             round_bytes: bytes(if is_coarse { COARSE_BITS } else { NOMINAL_BITS }),
             sum_bytes: bytes(NOMINAL_BITS),
+            measured: 0,
             clock_zero: applied_at - head.map_or(0, |seal| seal.elapsed_ms as Micros * MS),
             fed_at: now,
             busy_at: now,
@@ -299,6 +303,11 @@ impl Sealer {
         !self.is_overtime(now, settings) && now - self.fed_at < 2 * SECOND + 2 * usual_gap
     }
 
+    /// The sizes of the last few rounds' vectors.
+    pub fn widths(&self, settings: &Settings) -> Widths {
+        Widths::new(settings, 8.0 * self.sum_bytes, 8.0 * self.round_bytes)
+    }
+
     /// The time that a sweep takes at present.
     pub fn sweep(&self) -> Micros {
         self.schedule.period * Micros::from(self.tip.layout().fragments)
@@ -372,18 +381,19 @@ impl Sealer {
     /// Sets the time of the next round.
     fn reschedule(&mut self, now: Micros, desk: &Desk, proposal: &Proposal) {
         let sum = proposal.for_keepers.as_ref().unwrap_or(&proposal.outward);
+        self.measured = (self.measured + u32::from(!sum.0.is_empty())).min(14);
         for (mean, vector) in
             [(&mut self.round_bytes, &proposal.outward), (&mut self.sum_bytes, sum)]
         {
             if !vector.0.is_empty() {
                 let bytes = vector.0.len() + proposal.seal.manifest.0.len() + 400;
-                *mean += (bytes as f32 - *mean) / 16.0;
+                *mean += (bytes as f32 - *mean) / (2 + self.measured) as f32;
             }
         }
         let needs = Needs {
             survey: &desk.summary.survey,
             reach: desk.summary.reach,
-            planned: (self.round_bytes * 8.0 / desk.bottleneck_mbit) as Micros,
+            planned: desk.planned_need,
             measured: desk.measured_need,
             present: self.schedule.period,
         };

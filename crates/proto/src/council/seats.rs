@@ -29,9 +29,22 @@ fn size(settings: &Settings, roster: &Roster) -> usize {
     settings.council_size.map_or(default, |size| size as usize).clamp(1, relays.max(1))
 }
 
+/// A whole council, chosen among the stations that are `present`.
+pub(crate) fn founders(
+    settings: &Settings,
+    roster: &Roster,
+    present: &impl Fn(StationId) -> bool,
+) -> Vec<StationId> {
+    let mut council = Vec::new();
+    while let Some(recruit) = recruit(settings, roster, &council, present) {
+        council.push(recruit);
+    }
+    council
+}
+
 /// The best station to add to `council`, if a seat is empty: one with a fast link, in a region that has
 /// few seats. No region gets a majority while any other has a station to offer.
-pub(crate) fn recruit(
+fn recruit(
     settings: &Settings,
     roster: &Roster,
     council: &[StationId],

@@ -40,6 +40,16 @@ pub(super) enum Body {
     Superseded {
         term: u64,
     },
+    /// From the leader: an append without its entries' data, to be filled in and passed on.
+    Pass {
+        to: StationId,
+        append: RaftMessage,
+    },
+    /// An append that another member has passed on.
+    Passed {
+        leader: StationId,
+        append: RaftMessage,
+    },
 }
 
 /// A place in the log. A later term outranks a higher index.
@@ -145,6 +155,11 @@ impl RaftMessage {
         self.entries.iter().all(Entry::is_intact)
     }
 
+    pub fn emptied(mut self) -> RaftMessage {
+        self.entries.iter_mut().for_each(|entry| entry.data = Bytes::new());
+        self
+    }
+
     /// The places that a leader's message says are in its log.
     pub fn positions(&self) -> impl Iterator<Item = Position> {
         let previous = (self.kind() == Some(Kind::Append)).then_some(self.log);
@@ -154,6 +169,18 @@ impl RaftMessage {
 }
 
 impl CouncilMessage {
+    fn raft(&self) -> Option<&RaftMessage> {
+        match &self.0 {
+            Body::Raft(message) | Body::Passed { append: message, .. } => Some(message),
+            _ => None,
+        }
+    }
+
+    /// The station that it is from, which is its `sender` unless that one has only passed it on.
+    pub(crate) fn author(&self, sender: StationId) -> StationId {
+        if let Body::Passed { leader, .. } = self.0 { leader } else { sender }
+    }
+
     /// The term that the sender wants promised, if it has found no leader.
     pub(crate) fn asks_for_promise(&self) -> Option<u64> {
         match self.0 {
@@ -172,19 +199,18 @@ impl CouncilMessage {
 
     /// Whether the sender leads, or asks to.
     pub(crate) fn claims_the_lead(&self) -> bool {
-        let Body::Raft(message) = &self.0 else { return false };
+        let Some(message) = self.raft() else { return false };
         matches!(message.kind(), Some(Kind::Append | Kind::Heartbeat | Kind::PreVote | Kind::Vote))
     }
 
     /// When it was sent, if it carries one seal.
     pub(crate) fn sent_at(&self) -> Option<Micros> {
-        let Body::Raft(message) = &self.0 else { return None };
-        message.sent_at
+        self.raft()?.sent_at
     }
 
     /// Appends stay in order with each other, whether or not they carry entries.
     pub(crate) fn is_bulk(&self) -> bool {
-        matches!(&self.0, Body::Raft(message) if message.kind() == Some(Kind::Append))
+        self.raft().is_some_and(|message| message.kind() == Some(Kind::Append))
     }
 }
 

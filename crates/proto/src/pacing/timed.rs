@@ -141,8 +141,9 @@ impl Timed {
             // Our own lateness is part of the edge's delay, unless it comes of a pause or a repair.
             let on_time = sent == 0 && (0..schedule.period).contains(&(cx.now - close));
             let sent_at = if on_time && self.closed_at == cx.now { close } else { cx.now };
-            // A busy link merges what waits.
-            (send && backlog < 3).then_some(sent_at)
+            // A busy link merges what waits. Where links are full, stragglers must not delay the next round's sum.
+            let room = if sent > 0 && chain.layout().fragments > 1 { 1 } else { 3 };
+            (send && backlog < room).then_some(sent_at)
         });
     }
 

@@ -11,7 +11,7 @@ use crate::telemetry::Subscription;
 use crate::timers::recent::Recent;
 use crate::timers::{
     CHILD_TIMEOUT, DEADLINE_MARGIN, IDLE_LINK_TIMEOUT, LONGEST_REPLAY, MAX_JITTER_MARGIN,
-    MAX_PARCEL_MARGIN, PING_INTERVAL, SEALS_ONLY_FOR,
+    MAX_PARCEL_MARGIN, NEEDY_FOR, PING_INTERVAL, SEALS_ONLY_FOR,
 };
 use crate::{
     Chain, EdgeId, FragmentId, Layout, Link, MS, Message, Micros, Packed, Remainder, Report, Round,
@@ -44,8 +44,10 @@ pub(crate) struct Child {
     pub untallied_through: Round,
     /// The child's fragments that are behind, and the rounds that they have reached.
     behind: BTreeMap<FragmentId, Option<Round>>,
-    /// Whether it has had to catch up on this edge. If so, it is fed here even if Raft feeds it too.
-    needy: bool,
+    /// When it last had to catch up. For a while after that, it is fed here even if Raft feeds it too.
+    needy_at: Option<Micros>,
+    /// Whether Raft took the last seal to it.
+    has_entries: bool,
     /// Whether Raft alone took the last seal to it.
     pub by_raft: bool,
     /// When sums last had to wait for its link.
@@ -119,7 +121,8 @@ impl Child {
             next: round + 1,
             untallied_through: Round(0),
             behind: BTreeMap::new(),
-            needy: false,
+            needy_at: None,
+            has_entries: false,
             by_raft: false,
             queued_at: None,
             in_step: false,
@@ -131,7 +134,10 @@ impl Child {
 
     pub fn want(&mut self, fragment: FragmentId, have: Option<Round>) {
         self.behind.insert(fragment, have);
-        self.needy = true;
+    }
+
+    fn is_needy(&self, now: Micros) -> bool {
+        !self.behind.is_empty() || self.needy_at.is_some_and(|at| now - at < NEEDY_FOR)
     }
 
     /// Whether a parcel for `round` would be of use to the child.
@@ -156,7 +162,7 @@ impl Child {
             let Some(sealed) = replica.recall(self.next) else {
                 let (seal, metadata) = (chain.head()?.clone(), Box::new(chain.metadata().clone()));
                 effects.require(chain.verify())?;
-                (self.next, self.needy) = (seal.round + 1, true);
+                (self.next, self.needy_at) = (seal.round + 1, Some(now));
                 return Some(Message::Metadata { edge, seal, metadata });
             };
             let remainder = || match is_worth_merging(&sealed.seal, chain) {
@@ -165,6 +171,7 @@ impl Child {
             };
             return Some(self.next_seal(now, chain, sealed, remainder));
         }
+        self.needy_at = Some(now);
         if !idle || self.next != chain.round() + 1 {
             return None;
         }
@@ -270,7 +277,7 @@ impl Children {
         let is_choked = waiting >= 2 && 2 * waiting > children;
         for (id, child) in self.iter_mut() {
             let is_busy = effects.backlog(Link::In(id)) > 0 || child.queued_at.is_some();
-            child.is_spared = child.report.is_slow && is_busy && !is_choked;
+            child.is_spared = child.report.is_slow && is_busy && !is_choked && !child.has_entries;
         }
         (children, is_choked)
     }
@@ -305,7 +312,8 @@ impl Children {
         let round = sealed.seal.round;
         for (id, child) in self.iter_mut().filter(|(_, child)| child.next == round) {
             child.in_step |= effects.backlog(Link::In(id)) <= 1;
-            child.by_raft = !child.needy && by_raft(id);
+            child.has_entries = by_raft(id);
+            child.by_raft = child.has_entries && !child.is_needy(now);
             if child.by_raft {
                 child.next = round + 1;
             } else if effects.backlog(Link::In(id)) < MAX_BACKLOG {
@@ -345,7 +353,7 @@ impl Children {
         let lacking = |child: &Child| child.next <= chain.round() || !child.behind.is_empty();
         for (id, child) in self.iter_mut().filter(|(_, child)| lacking(child)) {
             let link = Link::In(id);
-            while effects.backlog(link) < MAX_BACKLOG {
+            while effects.backlog(link) < MAX_BACKLOG && lacking(child) {
                 let idle = effects.backlog(link) == 0;
                 let Some(message) = child.catch_up(now, chain, replica, effects, idle) else {
                     break;

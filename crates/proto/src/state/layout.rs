@@ -79,7 +79,7 @@ impl Layout {
 
     /// How long one round's arithmetic takes on a slow core.
     pub(crate) fn work_time(&self) -> Micros {
-        (self.parameters / self.fragments as usize / WORKED_PER_US) as Micros
+        (self.mean_len() / WORKED_PER_US) as Micros
     }
 
     /// How long one round's arithmetic may keep a healthy station from answering. A large model's
@@ -106,6 +106,11 @@ impl Layout {
     /// The number of parameters in the longest fragment.
     pub fn longest(&self) -> usize {
         self.fragment_ids().map(|fragment| self.len(fragment)).max().unwrap_or(0)
+    }
+
+    /// The number of parameters in a fragment, on average.
+    pub fn mean_len(&self) -> usize {
+        self.parameters / self.fragments as usize
     }
 
     /// The number of parameters in a fragment.

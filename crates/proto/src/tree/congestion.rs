@@ -5,6 +5,7 @@
 //! sums](crate::relay::children). Nobody's rounds grow longer for it.
 
 use crate::config::FULL_LINK;
+use crate::io::context::Place;
 use crate::state::replay::Route;
 use crate::timers::backoff::Backoff;
 use crate::timers::{AFTER_CONGESTION, CARRY_ON, STRAIN_PATIENCE, STRAIN_PATIENCE_ON_FULL_LINKS};
@@ -16,7 +17,7 @@ const PATIENT_ROUNDS: Micros = 8;
 
 pub(crate) struct Congestion {
     /// Whether the links set the pace. Queues are then usual, and fast links few.
-    has_full_links: bool,
+    pub has_full_links: bool,
     pub gauge: LinkGauge,
     /// How the last timed seal came.
     route: Route,
@@ -54,20 +55,20 @@ impl Congestion {
         self.sending_since = is_sending.then(|| self.sending_since.unwrap_or(now));
     }
 
-    /// The last parent may have been the cause of any strain.
     pub fn on_new_parent(&mut self) {
         self.gauge.forget_clock();
-        (self.strained_since, self.sending_since) = (None, None);
+        self.sending_since = None;
     }
 
     /// Backs off if the link has been strained for long enough.
     ///
     /// Where all links are full, a relay that backed off at once would pass its children to a slower one,
     /// which would back off in turn. So it waits until rounds would have lengthened, were the trouble everyone's.
-    pub fn review(&mut self, now: Micros, period: Micros, leads: bool, is_choked: bool) {
-        self.is_slow = !leads && self.gauge.seal_time() as f32 > FULL_LINK * period as f32;
+    pub fn review(&mut self, now: Micros, place: Place, is_choked: bool, is_parent_slow: bool) {
+        let period = place.period();
+        self.is_slow = !place.leads && self.gauge.seal_time() as f32 > FULL_LINK * period as f32;
         // Entries may be slow because the leader's link is, and then the members must stay fit to lead.
-        let is_ours = self.route == Route::Tree || self.is_backing_off(now);
+        let is_ours = self.route == Route::Tree && !is_parent_slow || self.is_backing_off(now);
         let is_strained = is_choked || self.is_slow && is_ours;
         self.strained_since = is_strained.then(|| self.strained_since.unwrap_or(now));
         let patience = match self.has_full_links {
@@ -87,10 +88,6 @@ impl Congestion {
     /// Others' links are no better than ours, so for a while only longer rounds can help.
     pub fn carry_on(&mut self, now: Micros) {
         self.carrying_on.start(now);
-    }
-
-    pub fn is_strained(&self) -> bool {
-        self.strained_since.is_some()
     }
 
     pub fn is_carrying_on(&self, now: Micros) -> bool {

@@ -18,10 +18,7 @@ impl Genesis {
         weights: &[f32],
         present: impl Fn(StationId) -> bool,
     ) -> Genesis {
-        let mut council = Vec::new();
-        while let Some(recruit) = seats::recruit(&settings, &roster, &council, &present) {
-            council.push(recruit);
-        }
+        let council = seats::founders(&settings, &roster, &present);
         let plan = Plan::new(&settings, &roster, &council, &BTreeSet::new());
         let leaves = roster.iter().map(|(id, _)| id).filter(|id| !roster.is_trusted(*id));
         let parent = |leaf| plan.parent(leaf).or(council.first().copied());

@@ -17,6 +17,7 @@ use self::misses::Misses;
 use self::rebalancer::Rebalancer;
 use self::uplink::{Move, Situation, Uplink};
 use crate::config::{MAX_DEPTH, QUEUEING_SHARE};
+use crate::council::widths::Widths;
 use crate::council::{Council, Members, TreePolicy, period};
 use crate::guard::Guard;
 use crate::io::context::{Context, Place};
@@ -27,8 +28,8 @@ use crate::state::follower::Follower;
 use crate::state::replay::Route;
 use crate::timers::PING_INTERVAL;
 use crate::{
-    Amendment, Chain, EdgeId, Heartbeat, Link, Message, Micros, MoveReason, Plan, Report, SECOND,
-    Schedule, StationId,
+    Amendment, Chain, EdgeId, Heartbeat, Link, Message, Micros, MoveReason, Plan, Report, Roster,
+    SECOND, Schedule, StationId,
 };
 
 pub(crate) struct Tree {
@@ -50,24 +51,22 @@ pub(crate) struct Moved {
     pub may_resend: bool,
 }
 
-fn plan(cx: &Context, chain: &Chain) -> Plan {
-    let metadata = chain.metadata();
-    Plan::new(cx.settings(), &metadata.roster, &metadata.council, &metadata.demoted)
-}
-
 impl TreePolicy for Tree {
-    fn bottleneck_mbit(&self) -> f32 {
-        self.plan.bottleneck_mbit()
+    fn planned_need(&self, roster: &Roster, widths: Widths) -> Micros {
+        self.plan.busiest(roster, widths).time
+    }
+
+    fn leader_mbit(&self) -> f32 {
+        self.plan.leader_mbit()
     }
 
     /// If most of the council have found their links too slow, no other leader would do better. Few stations
-    /// can then tell how bad it is, so the worst counts, and rounds grow while sums queue for our own link.
-    fn measured_need(&self, now: Micros, needs: &[Micros], period: Micros) -> Micros {
-        if !self.congestion.is_carrying_on(now) {
-            return period::shared_need(needs.to_vec());
+    /// can then tell how bad it is, so the worst counts.
+    fn measured_need(&self, now: Micros, needs: &[Micros]) -> Micros {
+        match self.congestion.is_carrying_on(now) {
+            true => needs.iter().copied().max().unwrap_or(0),
+            false => period::shared_need(needs.to_vec()),
         }
-        let ours = if self.congestion.is_strained() { period } else { 0 };
-        needs.iter().copied().fold(ours, Micros::max)
     }
 
     fn amendments(
@@ -84,7 +83,7 @@ impl TreePolicy for Tree {
 /// Keeping a parent.
 impl Tree {
     pub fn new(cx: &Context, chain: &Chain) -> Tree {
-        let plan = plan(cx, chain);
+        let plan = Plan::of(cx.settings(), chain);
         Tree {
             links: Links::new(cx.settings().busy_time()),
             uplink: Uplink::new(cx.me, plan.choices(chain.roster(), cx.me)),
@@ -101,7 +100,7 @@ impl Tree {
     }
 
     pub fn replan(&mut self, cx: &Context, chain: &Chain) {
-        self.plan = plan(cx, chain);
+        self.plan = Plan::of(cx.settings(), chain);
         self.uplink.set_choices(self.plan.choices(chain.roster(), cx.me));
     }
 
@@ -325,7 +324,7 @@ impl Tree {
         self.uplink.donors.clear();
         let (council, roster, now) = (seat?, chain.roster(), cx.now);
         self.uplink.donors.extend(council.donors());
-        if council.has_lost_pace() && place.is_timed {
+        if council.has_lost_pace(self.congestion.has_full_links) && place.is_timed {
             self.congestion.back_off(now);
         }
         let mut seats = chain.metadata().council.clone();
@@ -334,8 +333,9 @@ impl Tree {
             self.links.answer(*id).is_some_and(|a| a.heartbeat.congested && !a.heartbeat.serving)
         };
         let others_backing_off: Vec<_> = seats.iter().copied().filter(backs_off).collect();
+        let answering = seats.iter().filter(|id| self.links.answer(**id).is_some()).count();
         if 2 * (others_backing_off.len() + usize::from(self.congestion.is_backing_off(now)))
-            > seats.len()
+            > answering + 1
         {
             self.congestion.carry_on(now);
         }
@@ -356,7 +356,16 @@ impl Tree {
         let usual = round_trips.get(round_trips.len() * 2 / 3);
         let round_trip =
             usual.map_or(0, |trip| *trip.min(&(5 * SECOND))) + cx.settings().busy_time();
-        Some(Members { seats, round_trip, others_backing_off, backing_off })
+        let feeders =
+            seats.iter().filter_map(|id| Some((*id, self.feeder(now, *id, &seats)?))).collect();
+        Some(Members { seats, feeders, round_trip, others_backing_off, backing_off })
+    }
+
+    /// The member that should pass the leader's entries on to this one: its parent, if that has a seat.
+    fn feeder(&self, now: Micros, member: StationId, seats: &[StationId]) -> Option<StationId> {
+        let [_, .., parent, _] = self.links.answer(member)?.heartbeat.path[..] else { return None };
+        let is_fit = self.links.answer(parent).is_some() && !self.links.is_silent(now, parent);
+        (self.plan.passes_entries() && seats.contains(&parent) && is_fit).then_some(parent)
     }
 }
 
@@ -388,7 +397,9 @@ impl Tree {
         if place.is_timed {
             let is_sending = place.parent().is_some_and(|id| cx.effects.backlog(Link::Out(id)) > 0);
             self.congestion.note_sending(cx.now, is_sending);
-            self.congestion.review(cx.now, place.period(), place.leads, load.is_choked);
+            let answer = place.parent().and_then(|parent| self.links.answer(parent));
+            let is_parent_slow = answer.is_some_and(|answer| answer.heartbeat.congested);
+            self.congestion.review(cx.now, place, load.is_choked, is_parent_slow);
         }
     }
 

@@ -37,7 +37,7 @@ impl Leader {
             keeper: &Keeper::default(),
             report: &Report::default(),
             summary: &Summary { reach: 1, survey: Survey::default(), needs: Vec::new() },
-            bottleneck_mbit: 1.0,
+            planned_need: 0,
             measured_need: 0,
             term: 2,
             stable: self.stable,

@@ -1,9 +1,12 @@
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
 use relaywood_optim::Rate;
 
 use super::*;
-use crate::{PublicKey, Station, Trust};
+use crate::{Layout, PublicKey, SECOND, Station, Trust};
 
 /// All that a plan is made from.
 struct Cluster {
@@ -26,7 +29,8 @@ impl Cluster {
         };
         let roster = Roster((0..stations).map(station).collect());
         let mut settings = Settings::new(&[1.0], &[[1, 1]], &roster, Rate::Sgd(0.1), 60.0);
-        settings.layout = Layout::new(&[[200_000, 1]], 1);
+        settings.layout = Layout::new(&[[20_000, 1]], 1);
+        settings.council_size = Some(3);
         let council = (0..stations.min(3)).map(StationId).collect();
         Cluster { settings, roster, council, demoted: BTreeSet::new() }
     }
@@ -36,6 +40,7 @@ impl Cluster {
         let dice = &mut SmallRng::seed_from_u64(seed);
         let mut cluster = Cluster::even(dice.random_range(1..200), dice.random_range(1..10));
         cluster.settings.min_diameter = [0, 0, 3, 12][dice.random_range(0..4)];
+        cluster.settings.layout = Layout::new(&[[[20_000, 2_000_000][seed as usize % 2], 1]], 1);
         for (id, station) in (0..).map(StationId).zip(&mut cluster.roster.0) {
             station.link_mbit = 20.0 * 25f32.powf(dice.random());
             match dice.random_range(0..10) {
@@ -48,6 +53,32 @@ impl Cluster {
             }
         }
         cluster
+    }
+
+    /// The first user's run: 400M parameters, links of 20 to 500 Mbit, and a fifth partly trusted.
+    fn field(stations: u32, seed: u64) -> Cluster {
+        let (dice, mut cluster) = (&mut SmallRng::seed_from_u64(seed), Cluster::even(stations, 16));
+        for station in &mut cluster.roster.0 {
+            station.link_mbit = 20.0 * 25f32.powf(dice.random());
+            station.trust = if dice.random_ratio(1, 5) { Trust::Partial } else { Trust::Full };
+        }
+        let shapes = [[2000, 2000]; 100];
+        cluster.settings = Settings::new(&[1.0], &shapes, &cluster.roster, Rate::Sgd(0.1), 60.0);
+        cluster.council = seats::founders(&cluster.settings, &cluster.roster, &|_| true);
+        cluster
+    }
+
+    fn led_by(&self, leader: StationId) -> Plan {
+        let centre = Centre::new(&self.roster, &self.council, Some(leader));
+        Plan::around(&self.settings, &self.roster, centre, &self.demoted)
+    }
+
+    fn forecast(&self, plan: &Plan) -> Forecast {
+        plan.forecast(&self.settings, &self.roster)
+    }
+
+    fn moves(&self, from: &Plan, to: &Plan) -> usize {
+        self.ids().filter(|id| from.parent(*id) != to.parent(*id)).count()
     }
 
     fn plan(&self) -> Plan {
@@ -129,7 +160,7 @@ fn fast_links_are_inside_and_slow_ones_are_leaves() {
     let plan = cluster.plan();
     let mut parents = cluster.ids().filter_map(|id| plan.parent(id));
     assert!(parents.all(|parent| cluster.roster.link_mbit(parent) == 100.0));
-    assert_eq!(plan.bottleneck_mbit(), 5.0);
+    assert_eq!(plan.bottleneck_mbit(&cluster.settings, &cluster.roster), 5.0);
 }
 
 #[test]
@@ -138,16 +169,17 @@ fn the_bottleneck_is_a_childs_share_of_the_busiest_link() {
     cluster.council.truncate(1);
     cluster.roster.0[1..].iter_mut().for_each(|station| station.trust = Trust::Partial);
     let plan = cluster.plan();
-    assert_eq!((cluster.children(&plan, Some(StationId(0))), plan.bottleneck_mbit()), (10, 10.0));
+    assert_eq!(cluster.children(&plan, Some(StationId(0))), 10);
+    assert!((plan.bottleneck_mbit(&cluster.settings, &cluster.roster) - 8.5).abs() < 0.01);
 }
 
 #[test]
 fn a_slow_minority_of_the_council_does_not_count_as_the_leader() {
     let mut cluster = Cluster::even(3, 1);
     cluster.roster.0[0].link_mbit = 1.0;
-    assert_eq!(centre_mbit(&cluster.roster, &cluster.council), 100.0);
+    assert_eq!(cluster.led_by(StationId(0)).centre.leader_mbit, 100.0);
     cluster.roster.0[1].link_mbit = 2.0;
-    assert_eq!(centre_mbit(&cluster.roster, &cluster.council), 2.0);
+    assert_eq!(cluster.led_by(StationId(0)).centre.leader_mbit, 2.0);
 }
 
 /// The leader heads one of the branches, which is one hop shorter for it.
@@ -166,4 +198,67 @@ fn a_deep_plan_is_as_wide_as_was_asked() {
         lengths.sort_by_key(|length| Reverse(*length));
         assert!(lengths[0] + lengths[1] >= min_diameter as usize, "{stations}: {lengths:?}");
     }
+}
+
+#[test]
+fn a_large_run_is_hardly_slower_than_its_slowest_leaf_whoever_leads() {
+    for (stations, seed) in [(24, 1), (96, 2), (640, 3), (640, 4)] {
+        let cluster = Cluster::field(stations, seed);
+        for plan in cluster.council.iter().map(|leader| cluster.led_by(*leader)) {
+            // A link of 20 Mbit/s alone needs 24 s.
+            let Forecast { sweep, limit, .. } = cluster.forecast(&plan);
+            assert!(sweep <= 25 * SECOND && limit == Limit::Link, "{stations}: {sweep} us");
+        }
+    }
+}
+
+#[test]
+fn where_the_leaders_link_would_be_full_it_has_few_children_and_members_feed_members() {
+    let cluster = Cluster::field(640, 1);
+    let plan = cluster.plan();
+    let heads = cluster.children(&plan, None) - 1;
+    assert!(heads + cluster.children(&plan, Some(cluster.council[0])) <= 5);
+    assert!(cluster.council.iter().filter(|id| plan.parent(**id).is_some()).count() >= 3);
+}
+
+#[test]
+fn faster_relays_have_more_children() {
+    let cluster = Cluster::field(640, 1);
+    let plan = cluster.plan();
+    let mean_children = |mbits: std::ops::Range<f32>| {
+        let relays =
+            plan.relays.iter().filter(|id| mbits.contains(&cluster.roster.link_mbit(**id)));
+        let children: Vec<_> = relays.map(|id| cluster.children(&plan, Some(*id))).collect();
+        children.iter().sum::<usize>() as f32 / children.len() as f32
+    };
+    let means = [20.0..100.0, 100.0..250.0, 250.0..500.0].map(mean_children);
+    assert!(means[0] < means[1] && 2.0 * means[1] < means[2], "{means:?}");
+}
+
+#[test]
+fn few_stations_move_when_a_relay_is_demoted_or_a_seat_or_the_lead_changes_hands() {
+    let mut cluster = Cluster::field(640, 2);
+    let first = cluster.plan();
+    let mut plans = vec![cluster.led_by(cluster.council[3])];
+    for relay in first.relays[1..].iter().step_by(3).take(12) {
+        cluster.demoted = BTreeSet::from([*relay]);
+        plans.push(cluster.plan());
+    }
+    (cluster.council[2], cluster.demoted) = (first.relays[9], BTreeSet::new());
+    plans.push(cluster.plan());
+    for (index, plan) in plans.iter().enumerate() {
+        let (moves, sweep) = (cluster.moves(&first, plan), cluster.forecast(plan).sweep);
+        assert!(moves <= 24 && sweep <= 27 * SECOND, "plan {index}: {moves} moves, {sweep} us");
+    }
+}
+
+#[test]
+fn one_link_that_is_far_slower_than_the_rest_does_not_set_the_pace_of_the_coarse_stream() {
+    let mut cluster = Cluster::field(24, 1);
+    let slowest = cluster.roster.by_link()[22..].to_vec();
+    let mut sweeps_s = slowest.into_iter().rev().map(|id| {
+        cluster.roster.0[id.index()].link_mbit = 2.0;
+        cluster.forecast(&cluster.plan()).sweep / SECOND
+    });
+    assert!(sweeps_s.next() < Some(25) && sweeps_s.next() > Some(200));
 }

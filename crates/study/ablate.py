@@ -28,6 +28,7 @@ ABLATIONS = [
     ("sgd_steps", 3, "race"),
     ("sgd_nesterov", 0, "race"),
     ("sgd_rows", 1e9, "race"),
+    ("small_loss", 1e-3, "race"),
     ("sgd_length", 0.2, "race"),
     ("sgd_half_life", 1e6, "race"),
     ("full_participation", 0.01, "stall"),

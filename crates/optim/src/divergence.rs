@@ -93,6 +93,11 @@ impl Divergence {
         })
     }
 
+    /// The loss as a share of its start, or 1 if it is not known.
+    pub fn loss_left(&self) -> f32 {
+        if self.first_loss > 0.0 { self.loss / self.first_loss } else { 1.0 }
+    }
+
     pub fn first_loss(&self) -> f32 {
         self.first_loss
     }

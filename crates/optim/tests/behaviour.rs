@@ -427,3 +427,22 @@ fn a_tenth_of_the_stations_cannot_move_a_setting_by_lying() {
         assert_eq!(settings(mixed), settings([HONEST; 20].to_vec()), "{lie}");
     }
 }
+
+#[test]
+fn the_ridge_fades_once_the_loss_is_nearly_gone_if_that_cannot_be_from_memorising() {
+    let ridge_halfway = |loss, rows, from_scratch| {
+        let mut run = Run { from_scratch, ..Run::new(Rate::Sgd(0.1)) };
+        for round in 0..500 {
+            if round == 50 {
+                run.survey =
+                    Survey::from_iter([Sample { loss, rows, ..HONEST }; STATIONS as usize]);
+            }
+            run.seal(&noise(round, 10), 0.1, STATIONS);
+        }
+        run.step.ridge.strength
+    };
+    assert_eq!(ridge_halfway(0.3, 100.0, true), ridge_halfway(1.0, 100.0, true));
+    assert!(ridge_halfway(0.01, 100.0, true) < ridge_halfway(1.0, 100.0, true) / 5.0);
+    assert_eq!(ridge_halfway(0.01, 100.0, false), ridge_halfway(1.0, 100.0, false));
+    assert_eq!(ridge_halfway(0.01, 1.0, true), ridge_halfway(1.0, 1.0, true));
+}

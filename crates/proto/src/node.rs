@@ -172,6 +172,7 @@ impl Node {
         // A node asks to be woken more often than this.
         if now - self.cx.now > 5 * PING_INTERVAL {
             self.consensus.on_pause(self.follower.chain());
+            self.table.on_pause(now, now - self.cx.now);
         }
         self.cx.now = self.cx.now.max(now);
     }

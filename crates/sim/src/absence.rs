@@ -6,8 +6,9 @@
 
 use std::collections::BTreeMap;
 
-use relaywood_proto::{Event, Link, MS, Message, Micros, Node, StationId};
+use relaywood_proto::{Event, Link, MS, Message, Micros, StationId};
 
+use crate::electorate::Electorate;
 use crate::{Happening, World};
 
 /// The five seconds that the docs give, less the clocks' drift and the time between two questions.
@@ -46,13 +47,12 @@ impl World {
             *member != asker
                 && self.answers.at.get(&(asker, *member)).is_none_or(|at| *at < long_ago)
         };
-        let is_asking = |node: &Node| {
-            let has_witness = node.chain().roster().relays().any(|id| !council.contains(&id));
-            has_witness && !node.status().voting
-        };
+        // The newest seats may have no votes yet, and are then outside the council that is asked.
+        let has_witness = |one: &Electorate| one.council.len() >= 3 && !one.is_council_alone();
         self.answers.started_at[&asker] < long_ago
             && council.iter().any(is_silent)
-            && self.node(asker).is_some_and(is_asking)
+            && self.node(asker).is_some_and(|node| !node.status().voting)
+            && self.record.electorates.all.iter().any(has_witness)
             && self.record.has_sat(asker)
     }
 }

@@ -63,7 +63,9 @@ impl Record {
     pub(crate) fn includes(&self, seal: &Seal) -> bool {
         // Two leaders can follow one seal with the same sum, and take different steps with it.
         let effect = |seal: &Seal| (seal.previous, seal.sum, seal.state);
-        self.sealed(seal.round).is_some_and(|ours| effect(&ours.seal) == effect(seal))
+        let is_same =
+            |ours: &Seal| effect(ours) == effect(seal) && ours.amendments == seal.amendments;
+        self.sealed(seal.round).is_some_and(|ours| is_same(&ours.seal))
     }
 
     /// Whether the run has gone on without the node's newest seal.

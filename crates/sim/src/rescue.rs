@@ -6,6 +6,7 @@ use relaywood_proto::{Change, Node, SECOND, StationId};
 
 use crate::World;
 use crate::check::Violation;
+use crate::electorate::Electorate;
 
 /// Ends a run that needs an operator's help, when none can be given. It is no failure.
 pub(crate) const BEYOND_RESCUE: &str = "beyond rescue";
@@ -54,10 +55,18 @@ impl World {
     /// Whether the council lost its leader before it had got over a death, and cannot do without that
     /// station's word.
     fn misses_the_dead(&self) -> bool {
-        let (electorate, lives) = (self.record.electorates.latest(), |id| self.node(id).is_some());
-        let misses_a_seat =
-            electorate.is_council_alone() && !electorate.council.iter().all(|id| lives(*id));
-        self.is_freshly_bereaved && (misses_a_seat || !electorate.is_vouched(lives))
+        let lives = |id| self.node(id).is_some();
+        let misses_them = |one: &Electorate| {
+            // Raft lets a member go before the seals do.
+            let mut replaced = one.clone();
+            replaced.council.retain(|id| lives(*id));
+            one.is_council_alone() && replaced != *one
+                || !one.is_vouched(lives)
+                || one.council.len() > self.record.founders.len() && !replaced.is_vouched(lives)
+        };
+        // The members may not have applied the newest seals.
+        let recent = self.record.electorates.since(self.record.branches.stable);
+        self.is_freshly_bereaved && recent.iter().any(misses_them)
     }
 
     /// The commands that would bring the roster to that of stations which carried out abandoned ones.

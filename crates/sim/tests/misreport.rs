@@ -124,3 +124,17 @@ fn measure_every_mix_of_lies_at_every_size() {
     }
     assert!(held);
 }
+
+/// The jump makes every row look old, and the first to come afresh may be the liar's.
+#[test]
+fn a_jump_of_the_leaders_clock_does_not_leave_the_clip_to_a_liar() {
+    for (seed, at_ms) in (0..).zip((500..1_100).step_by(20)) {
+        let mut scenario = Scenario { seed, calm_at: 20 * SECOND, ..Scenario::quiet(2, 1) };
+        scenario.machines[0].step = 1_500 * MS;
+        (scenario.machines[1].trust, scenario.machines[1].step) = (Trust::Partial, 100 * MS);
+        scenario.liar = Some((StationId(1), Attack::Misreport));
+        let (target, harm) = (Target::Leader, Harm::ClockJump);
+        scenario.faults = vec![Fault { at: at_ms * MS, span: 15 * SECOND, target, harm }];
+        World::new(scenario).run_until(4 * SECOND).unwrap();
+    }
+}

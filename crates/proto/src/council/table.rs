@@ -110,12 +110,14 @@ pub(crate) struct Table {
     refresh: Micros,
     /// How long a healthy station may be too busy to ping.
     busy_time: Micros,
+    /// When this station last came out of a pause so long that rows have expired unread.
+    woke_at: Option<Micros>,
 }
 
 impl Table {
     pub fn new(metadata: &Metadata, busy_time: Micros) -> Table {
         let (rows, unsent, gaps) = Default::default();
-        let mut table = Table { rows, unsent, gaps, refresh: 0, busy_time };
+        let mut table = Table { rows, unsent, gaps, refresh: 0, busy_time, woke_at: None };
         table.replan(metadata);
         table
     }
@@ -131,6 +133,13 @@ impl Table {
     /// two seconds apart.
     pub fn lifetime(&self) -> Micros {
         2 * self.refresh + 2 * SECOND + self.busy_time
+    }
+
+    /// This station has not run for so long, or its clock has jumped.
+    pub fn on_pause(&mut self, now: Micros, length: Micros) {
+        if 2 * length > self.lifetime() {
+            self.woke_at = Some(now);
+        }
     }
 
     /// Keeps a row, unless it or a later one of the same start has come by another path.
@@ -186,9 +195,9 @@ impl Table {
         self.rows.get(&station).map(|(row, _)| row)
     }
 
-    /// When that row arrived.
+    /// When that row arrived. A pause of our own is nobody else's silence.
     pub fn heard_at(&self, station: StationId) -> Option<Micros> {
-        self.rows.get(&station).map(|(_, at)| *at)
+        self.rows.get(&station).map(|(_, at)| *at).max(self.woke_at)
     }
 
     /// The rows that have arrived lately. Some may be of stations that have left the roster since.
@@ -210,6 +219,7 @@ impl Table {
                 steps.push((row.sample.step_s, self.gaps.get(&row.station).and_then(|gap| gap.1)));
             }
         }
+        let has_waited = has_waited && self.woke_at.is_none_or(|at| now - at > self.lifetime());
         let survey = match has_waited && !trusted.iter().any(|sample| sample.norm > 0.0) {
             true => Survey::from_iter(others.iter().copied()),
             false => Survey::new(&trusted, &others).with_gaps(steps.into_iter()),

@@ -62,7 +62,8 @@ impl Checker for ExactlyOnce {
                 let is_final = fate.is_some_and(|(round, _)| round <= record.branches.stable);
                 require!(is_final, "{id} was let go before a stable seal named it");
                 require!(
-                    outcome.is_none() || *outcome == fate,
+                    // A liar may have sent the update to another round than its node offered it to.
+                    outcome.is_none() || *outcome == fate || record.is_liar(station),
                     "{id}: {outcome:?} is not {fate:?}"
                 );
             }

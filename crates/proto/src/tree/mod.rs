@@ -372,11 +372,12 @@ impl Tree {
 /// Whether this station's own link is fast enough.
 impl Tree {
     /// Whether this station takes children. A leader backs off by resigning, and until then has to serve.
+    /// So does an orphan: no seals are coming, and a council that has lost its disks may need its model.
     pub fn is_serving(&self, cx: &Context, follower: &Follower) -> bool {
         follower.chain().roster().may_relay(cx.me)
             && follower.is_whole()
             && !follower.has_diverged()
-            && (self.is_root || !self.congestion.is_backing_off(cx.now))
+            && (self.parent().is_none() || !self.congestion.is_backing_off(cx.now))
     }
 
     /// Something has come from the parent on the bulk lane. If it is a seal with its sum, it was `sent_at`.

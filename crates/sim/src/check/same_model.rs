@@ -119,7 +119,7 @@ impl SameModel {
             Start::Restarted => kept.is_some() && is_new(),
         };
         let kept = kept.filter(|_| coarse.start == Start::Kept);
-        require!(is_lawful, "round {round} is wrong to restart the optimiser, or not to");
+        require!(is_lawful, "round {round} is wrong to start the optimiser as {:?}", coarse.start);
         let before = match kept {
             Some(kept) => self.optimisers[&kept].clone(),
             None => weights.restarted(),

@@ -29,7 +29,7 @@ pub mod tune;
 mod vector;
 
 pub use divergence::Diverging;
-pub use lattice::change_len;
+pub use lattice::{COARSE_QUANT_STEP, change_len};
 pub use learner::{Learner, Scale};
 pub use look::{Heard, Outlook};
 pub use params::Params;

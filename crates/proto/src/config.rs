@@ -71,8 +71,6 @@ pub(crate) const NOMINAL_BITS: f32 = 5.0;
 pub(crate) const COARSE_BITS: f32 = 0.9;
 /// A run gets the coarse stream if whole sums would make a sweep longer than this.
 pub(crate) const LONGEST_FULL_SWEEP_S: f32 = 5.0;
-/// The quantisation step there, against an update's root mean square. An update then takes a bit a value too.
-pub(crate) const COARSE_QUANT_STEP: f32 = 4.0;
 /// A change is noisier than the step that it follows, so that step gets this share of the change's limit.
 pub(crate) const KEPT_STEP_SHARE: f32 = 0.5;
 /// The most sweeps for which the close of a run waits for the remainder to be paid out.

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use relaywood_optim::{Conditions, Params, Scale, Strip, Survey, deal, tune};
+use relaywood_optim::{COARSE_QUANT_STEP, Conditions, Params, Scale, Strip, Survey, deal, tune};
 
 use crate::Trial;
 
@@ -15,6 +15,7 @@ pub struct Closed {
     pub sweeps: u64,
     pub sum: Vec<i32>,
     pub unit: f32,
+    /// What the stations hold.
     pub params: Params,
 }
 
@@ -22,6 +23,7 @@ pub struct Closed {
 pub struct Fragment {
     pub strips: Vec<Strip>,
     pub rounds: VecDeque<Closed>,
+    optimiser: Params,
 }
 
 impl Fragment {
@@ -59,7 +61,7 @@ pub struct Leader<'a> {
     survey: Survey,
     /// The scale in force, and those announced after it.
     scales: VecDeque<Scale>,
-    /// The entropy of a recent sum, per parameter.
+    /// The entropy of a recent sum or change, per parameter.
     bits: f64,
 }
 
@@ -67,9 +69,10 @@ impl<'a> Leader<'a> {
     pub fn new(trial: &'a Trial) -> Self {
         let Trial { setup, profile, optimizer, .. } = trial;
         let fragment = |strips: Vec<Strip>| {
-            let params = Params::new(setup.weights, &strips, optimizer);
+            let optimiser = Params::new(setup.weights, &strips, optimizer);
+            let params = if profile.coarse { optimiser.rounded() } else { optimiser.clone() };
             let first = Closed { at_s: 0.0, sweeps: 0, sum: vec![], unit: 0.0, params };
-            Fragment { strips, rounds: [first].into() }
+            Fragment { strips, rounds: [first].into(), optimiser }
         };
         let first_norm = setup.weights.iter().map(|w| w * w).sum::<f32>().sqrt();
         let dealt = deal(&setup.mlp.shapes(), profile.fragments);
@@ -81,7 +84,7 @@ impl<'a> Leader<'a> {
             norm_bound: if profile.synchronous { f32::INFINITY } else { first_norm / 2.0 },
             survey: Survey::default(),
             scales: VecDeque::new(),
-            bits: 5.0,
+            bits: if profile.coarse { 1.0 } else { 5.0 },
         }
     }
 
@@ -103,7 +106,7 @@ impl<'a> Leader<'a> {
             rate: optimizer.rate,
             schedule: optimizer.schedule.as_ref(),
             recipe: *recipe,
-            quant_step: None,
+            quant_step: profile.coarse.then_some(COARSE_QUANT_STEP),
             synchronous: profile.synchronous,
         }
     }
@@ -132,12 +135,20 @@ impl<'a> Leader<'a> {
         let (profile, conditions) = (&self.trial.profile, self.conditions(now_s));
         let (last, unit) =
             (self.fragments[fragment].newest(), quant_step / conditions.stations as f32);
-        let step = tune::step(&conditions, last.params.last_step().progress, updates);
-        let step = last.params.limited(step, self.norm_bound / 2.0);
-        let (sweeps, params) = (last.sweeps + 1, last.params.stepped(&step, &sum, unit));
-        if profile.bits_per_s.is_some() && updates > 0 {
-            self.bits += 0.1 * (entropy_bits(&sum) - self.bits);
+        let (before, limit) = (&self.fragments[fragment].optimiser, self.norm_bound / 2.0);
+        let mut step = tune::step(&conditions, before.last_step().progress, updates);
+        if profile.coarse {
+            step.average_share = 1.0;
         }
+        let step = before.limited(step, if profile.coarse { limit / 2.0 } else { limit });
+        let after = before.stepped(&step, &sum, unit);
+        let change = profile.coarse.then(|| last.params.change_towards((before, &after), limit));
+        let rounded = change.as_ref().and_then(|change| last.params.changed(change, 1));
+        let (sweeps, params) = (last.sweeps + 1, rounded.unwrap_or_else(|| after.clone()));
+        if profile.bits_per_s.is_some() && updates > 0 {
+            self.bits += 0.1 * (entropy_bits(change.as_ref().unwrap_or(&sum)) - self.bits);
+        }
+        self.fragments[fragment].optimiser = after;
         let forgotten_s = now_s - 2.0 * (profile.delay_s[1] + profile.commit_s);
         let fragment = &mut self.fragments[fragment];
         fragment.rounds.drain(..fragment.newest_by(forgotten_s));

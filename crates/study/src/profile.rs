@@ -52,6 +52,8 @@ pub struct Profile {
     pub bits_per_s: Option<f64>,
     /// Whether stations hear a round's sum before its seal.
     pub early_sums: bool,
+    /// Whether stations get rounded changes, as on the coarse stream.
+    pub coarse: bool,
     /// Whether every step waits for every station.
     pub synchronous: bool,
 }
@@ -88,6 +90,7 @@ impl Name {
             fragments: 1,
             bits_per_s: None,
             early_sums: false,
+            coarse: false,
             synchronous: false,
         };
         match self {

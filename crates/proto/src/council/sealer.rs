@@ -7,11 +7,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use relaywood_optim::{Conditions, Powers, Recipe, Survey, tune};
+use relaywood_optim::{COARSE_QUANT_STEP, Conditions, Powers, Recipe, Survey, tune};
 
 use crate::config::{
-    COARSE_BITS, COARSE_QUANT_STEP, KEPT_STEP_SHARE, MAX_ARREARS, MAX_OPENED, MAX_WINDOW,
-    NOMINAL_BITS, ROUNDS_PER_COMMIT_LATENCY,
+    COARSE_BITS, KEPT_STEP_SHARE, MAX_ARREARS, MAX_OPENED, MAX_WINDOW, NOMINAL_BITS,
+    ROUNDS_PER_COMMIT_LATENCY,
 };
 use crate::council::keeper::Keeper;
 use crate::council::optimiser::Optimiser;

@@ -18,9 +18,9 @@ use crate::io::context::Context;
 use crate::state::flips::flipped_params;
 use crate::state::follower::Follower;
 use crate::state::replay::Proposal;
-use crate::state::replica::Fragment;
+use crate::state::replica::{Fragment, Replica};
 use crate::timers::{KEEPER_PATIENCE, KEEPER_RETRY};
-use crate::{Chain, FragmentId, Link, Message, Micros, Rejection, Round, Start, StationId};
+use crate::{Chain, FragmentId, Layout, Link, Message, Micros, Rejection, Round, Start, StationId};
 
 /// A request that has not been answered.
 #[derive(Clone, Copy)]
@@ -32,7 +32,7 @@ struct Request {
 
 #[derive(Default)]
 pub(crate) struct Keeper {
-    states: BTreeMap<FragmentId, Fragment>,
+    pub(super) states: BTreeMap<FragmentId, Fragment>,
     /// The last committed round that has been taken from the log.
     followed: Round,
     request: Option<Request>,
@@ -74,19 +74,25 @@ impl Keeper {
             self.states.retain(|id, state| marks[id.index()].names_optimiser(state.digest));
         }
         for (_, proposal) in council.committed_since(self.followed) {
-            self.follow(follower, sealer, proposal);
+            self.follow((chain.layout(), follower.replica()), sealer, proposal);
         }
         self.followed = committed;
         self.ask(cx, council, chain);
     }
 
-    fn follow(&mut self, follower: &Follower, sealer: Option<&Sealer>, proposal: &[u8]) {
+    /// Takes one committed proposal's step, or drops a state that it does not follow from.
+    pub(super) fn follow(
+        &mut self,
+        (layout, replica): (&Layout, &Replica),
+        sealer: Option<&Sealer>,
+        proposal: &[u8],
+    ) {
         let Some(Proposal { seal, for_keepers: Some(sum), .. }) = Proposal::decode(proposal) else {
             return;
         };
-        let layout = follower.chain().layout();
         let (id, Some(coarse)) = (layout.fragment_of(seal.round), seal.coarse) else { return };
-        if self.states.get(&id).is_some_and(|state| state.round > seal.round) {
+        // A donor may be ahead of our log. Nobody is ahead of a leader's, unless in another history.
+        if sealer.is_none() && self.states.get(&id).is_some_and(|state| state.round > seal.round) {
             return;
         }
         let is_named = |state: &Fragment| Some(state.digest) == coarse.optimiser;
@@ -95,9 +101,7 @@ impl Keeper {
         let known = [known, kept.as_ref()].into_iter().flatten().find(|state| is_named(state));
         let step = || {
             let before = match coarse.start {
-                Start::Fresh | Start::Restarted => {
-                    Optimiser::new(None, &follower.replica().get(id)?.params)
-                }
+                Start::Fresh | Start::Restarted => Optimiser::new(None, &replica.get(id)?.params),
                 Start::Kept => {
                     kept.as_ref().map(|kept| Optimiser::new(Some(kept), &kept.params))?
                 }
@@ -172,7 +176,7 @@ impl Keeper {
             // Its own round's seal is among them, and checks it.
             let since = council.committed_since(Round(round.0.saturating_sub(1)));
             for (_, proposal) in since.into_iter().filter(|(at, _)| layout.fragment_of(*at) == id) {
-                self.follow(follower, None, proposal);
+                self.follow((layout, follower.replica()), None, proposal);
             }
         }
         if self.states.contains_key(&id) {

@@ -1,23 +1,49 @@
 use super::*;
-use crate::Ledger;
 use crate::relay::sums::{Source, Sums};
-use crate::state::fixtures::{PlainKeys, entry, genesis, open_chain};
+use crate::state::fixtures::{
+    PlainKeys, ROUND_PARAMS, chain_at, entry, follow, genesis, open_chain,
+};
+use crate::{Ledger, Start, Stream};
 
 struct Leader {
     sealer: Sealer,
     replica: Replica,
     settings: Settings,
     stable: Round,
+    keeper: Keeper,
+    /// The newest proposal.
+    bytes: Bytes,
 }
 
 impl Leader {
     /// It takes over at round 10, with the first weights.
     fn new() -> Leader {
-        let (chain, settings) = (open_chain(), genesis().settings);
+        Leader::of(open_chain(), genesis().settings)
+    }
+
+    fn coarse() -> Leader {
+        let settings = Settings { stream: Stream::Coarse, ..genesis().settings };
+        let first = Digest::of_params(&settings.first_params(&[0.0]).next().unwrap());
+        let chain = chain_at(Round(9), Round(5), |metadata| {
+            (metadata.round_params, metadata.marks[0].state) =
+                (vec![(Round(1), ROUND_PARAMS)], first);
+        });
+        Leader::of(follow(&chain, &[], |_| {}), settings)
+    }
+
+    fn of(chain: Chain, settings: Settings) -> Leader {
         let first =
             settings.first_params(&[0.0]).map(|params| Some(Fragment::new(Round(10), params)));
         let replica = Replica::new(settings.layout.clone(), settings.norm_bound, first.collect());
-        Leader { sealer: Sealer::new(0, &chain, 0, None), replica, settings, stable: Round(0) }
+        let (keeper, bytes) = Default::default();
+        Leader {
+            sealer: Sealer::new(0, &chain, 0, None),
+            replica,
+            settings,
+            stable: Round(0),
+            keeper,
+            bytes,
+        }
     }
 
     /// Proposes the next round, with a parcel for each of these updates and values.
@@ -34,7 +60,7 @@ impl Leader {
             settings: &self.settings,
             keys: &PlainKeys,
             replica: &self.replica,
-            keeper: &Keeper::default(),
+            keeper: &self.keeper,
             report: &Report::default(),
             summary: &Summary { reach: 1, survey: Survey::default(), needs: Vec::new() },
             planned_need: 0,
@@ -44,7 +70,9 @@ impl Leader {
         };
         let proposal =
             self.sealer.propose(self.sealer.due_at(), &desk, sums.get(round), Vec::new());
-        Ok(proposal?.map(|(seal, _)| seal))
+        let Some((seal, bytes)) = proposal? else { return Ok(None) };
+        self.bytes = bytes;
+        Ok(Some(seal))
     }
 
     fn seal(&mut self, parcels: &[(u32, i32)]) -> Arc<Seal> {
@@ -94,4 +122,15 @@ fn nothing_is_proposed_without_the_fragment_or_from_corrupt_metadata() {
     leader.seal(&[(0, 5)]);
     leader.sealer.flip_bit(0).unwrap();
     assert_eq!(leader.propose(&[]), Err(Corruption::Metadata));
+}
+
+#[test]
+fn a_state_from_a_longer_history_does_not_make_a_leader_forget_its_own_optimiser() {
+    let (mut leader, id) = (Leader::coarse(), FragmentId(0));
+    let stray = Fragment::new(Round(20), genesis().settings.first_params(&[7.0]).next().unwrap());
+    leader.keeper.states.insert(id, stray);
+    assert_eq!(leader.seal(&[(0, 5)]).coarse.unwrap().start, Start::Fresh);
+    let Leader { keeper, sealer, settings, replica, bytes, .. } = &mut leader;
+    keeper.follow((&settings.layout, replica), Some(sealer), bytes);
+    assert!(keeper.get(sealer.tip(), id).is_some());
 }

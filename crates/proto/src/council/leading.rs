@@ -178,7 +178,10 @@ impl Council {
         let members = Vec::from_iter(self.raft.log().applied.members());
         let committed = self.raft.committed_index();
         let is_behind = |id: &StationId| {
-            office.pace.received(*id).is_some_and(|last| last + FED_AHEAD / 4 < committed)
+            office
+                .pace
+                .received(*id)
+                .is_some_and(|last| last < committed.saturating_sub(FED_AHEAD / 4))
         };
         let is_queued = |id: &StationId| (3..u32::MAX).contains(&effects.backlog(Link::Out(*id)));
         let is_crowded = members.iter().any(|id| !is_behind(id) && is_queued(id));

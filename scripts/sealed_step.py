@@ -49,6 +49,14 @@ def inverse(matrix):
     return matrix
 
 
+def gain(moments):
+    return 1 / np.sqrt(np.sqrt(moments))
+
+
+def scaled_mean(moments, gains):
+    return mean(moments * gains * gains) + FAINTEST_POWER
+
+
 def blend(average, value, share):
     blended = average + share * (value - average)
     return np.where(abs(blended) < f32(1e-20), f32(0), blended)
@@ -62,7 +70,7 @@ class Side:
         widest = other // 8 if is_sparing else max(64, 4 * other)
         widest = min(max(min(widest, 2**22 // max(length, 1)), 1), 256)
         even = -(-length // max(-(-length // widest), 1))
-        width = min(max(-(-even // 16) * 16, 1), widest)
+        self.width = width = min(max(-(-even // 16) * 16, 1), widest)
         self.blocks = [slice(at, min(at + width, length)) for at in range(0, length, width)]
         self.covariances = [np.zeros((b.stop - b.start,) * 2, f32) for b in self.blocks]
         self.inverses = self.covariances
@@ -81,8 +89,9 @@ class Side:
 class Strip:
     """Some whole rows of one tensor, with the optimiser's state for them."""
 
-    def __init__(self, weights, is_sparing):
+    def __init__(self, weights, is_sparing, rate_share=1, weight_decay=0):
         rows, columns = weights.shape
+        self.rate_share, self.weight_decay = f32(rate_share), f32(weight_decay)
         self.first = self.iterate = self.weights = weights
         self.momentum, self.moments = np.zeros_like(weights), np.zeros(rows, f32)
         self.inputs = Side(columns, rows, is_sparing)
@@ -118,35 +127,47 @@ class Strip:
         direction = momentum / np.sqrt(np.maximum(steady + delay_share * (moments - steady), TINY))
         return direction, np.sqrt(max(mean_square(direction), TINY))
 
-    def invert(self, gains, damping, more):
-        rows, columns = map(f32, self.iterate.shape)
-        ones = np.ones(self.iterate.shape[1], f32)
-        self.inputs.invert(ones, more * damping["inputs"] * self.power() * rows)
-        scaled_power = mean(self.moments * gains * gains) + FAINTEST_POWER
-        self.outputs.invert(gains, more * damping["outputs"] * scaled_power * columns)
+    def invert_inputs(self, step, more):
+        scarcity = step["damping"]["per_input"] * f32(self.inputs.width)
+        mean_variance = self.power() * f32(len(self.iterate))
+        damping = more * (step["damping"]["usual"] + scarcity * scarcity) * mean_variance
+        if "sgd" in step["rate"] or not self.inputs.blocks:
+            self.inputs.invert(np.ones(self.iterate.shape[1], f32), damping)
+            return
+        moments = np.concatenate([*map(np.diag, self.inputs.covariances)]) / mean_variance
+        gains = gain(moments + f32(1e-4))
+        self.inputs.invert(gains, damping * scaled_mean(moments, gains))
+        for block, matrix in zip(self.inputs.blocks, self.inputs.inverses, strict=True):
+            matrix *= gains[block][:, None] * gains[block]
+
+    def invert(self, gains, step, more):
+        self.invert_inputs(step, more)
+        columns = f32(self.iterate.shape[1])
+        self.outputs.invert(gains, more * scaled_mean(self.moments, gains) * columns)
 
     def refresh(self, momentum, gains, step, length, most_gain):
         if np.isinf(most_gain):
             signal = mean_square(momentum) / (step["momentum_share"] / 2 * self.power())
-            self.invert(gains, step["damping"], 1 + min(signal * signal, MOST_EXTRA_DAMPING))
+            self.invert(gains, step, 1 + min(signal * signal, MOST_EXTRA_DAMPING))
             return
-        self.invert(gains, step["damping"], f32(1))
+        self.invert(gains, step, f32(1))
         flattest = length / self.precondition(momentum, gains)[1]
         if (excess := np.fmin(flattest / most_gain, MOST_EXTRA_DAMPING)) > f32(0.1):
-            self.invert(gains, step["damping"], 1 + excess)
+            self.invert(gains, step, 1 + excess)
 
     def step(self, step, gradient, fragment_power):
         by_value = "adam" in step["rate"] and gradient.shape[1] == 1
         length = step["length"] / np.sqrt(f32(max(gradient.shape[1], 32)))
+        [rate] = (self.rate_share * rate for rate in step["rate"].values())
         ridge = step["ridge"]
         if "sgd" in step["rate"]:
-            most_gain = step["length"] / (ridge["strength"] * self.boost)
-            mean_gain = 10 * step["rate"]["sgd"] / self.boost
+            most_gain = step["length"] / (ridge["strength"] * (self.boost / self.rate_share))
+            mean_gain = 10 * rate / self.boost
             stride = f32(0.35) * norm(self.iterate - self.first) / np.sqrt(f32(gradient.size))
             length = max(length, step["length"] * stride)
         else:
             stretch = max(step["stretch"], f32(1)) if by_value else f32(1)
-            length, most_gain = stretch * f32(0.2) * step["rate"]["adam"], f32(np.inf)
+            length, most_gain = stretch * f32(0.2) * rate, f32(np.inf)
             mean_gain = most_gain
 
         share, power = step["statistics_share"], self.power()
@@ -161,9 +182,10 @@ class Strip:
         momentum = self.momentum + step["nesterov"] * (gradient - self.momentum)
         faint = step["momentum_share"] * np.sqrt(self.power())
         liveliness = min(np.sqrt(mean_square(momentum)) / faint, 1)
-        momentum += self.boost * ridge["strength"] * (self.iterate - ridge["centre"] * self.first)
+        pull = self.boost / self.rate_share * ridge["strength"]
+        momentum += pull * (self.iterate - ridge["centre"] * self.first)
 
-        gains = 1 / np.sqrt(np.sqrt(self.moments / self.power() + step["damping"]["rows"]))
+        gains = gain(self.moments / self.power() + step["damping"]["usual"])
         if step["refresh"]:
             self.refresh(momentum, gains, step, length, most_gain)
         if by_value:
@@ -173,8 +195,9 @@ class Strip:
         length = np.fmin(length, mean_gain * np.sqrt(mean_square(momentum))) * liveliness
         scales = np.minimum(length / size, most_gain / (gains * gains))
         if by_value:
-            scales = np.minimum(scales, step["rate"]["adam"])
-        self.iterate = self.iterate - direction * scales[:, None]
+            scales = np.minimum(scales, rate)
+        decay = min(rate * self.weight_decay * liveliness, 1) if "adam" in step["rate"] else 0
+        self.iterate = self.iterate - (direction * scales[:, None] + decay * self.iterate)
         averaged = self.weights + step["average_share"] * (self.iterate - self.weights)
         self.weights = averaged if step["average_share"] < 1 else self.iterate
 
@@ -186,7 +209,7 @@ def as_f32(value):
 
 
 def take_step(strips, step, mean_update):
-    """Steps a fragment of the lab's MLP, whose tensors all have the run's rate and no weight decay."""
+    """Steps a fragment."""
     energy = sum(float(s.power() / (s.boost * s.boost)) * s.iterate.size for s in strips)
     power, rest = f32(energy / len(mean_update)), np.clip(mean_update, -1e12, 1e12)
     if step["power"] is not None:

@@ -10,17 +10,15 @@ pub(crate) const LONGEST_STEP: f32 = 1e6;
 /// What is added to the eigenvalues of a preconditioner's statistics, as a share of their mean.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Damping {
-    /// For the covariance of a layer's inputs.
-    pub inputs: f32,
-    /// For the covariance of its outputs.
-    pub outputs: f32,
-    /// For the second moments of its rows.
-    pub rows: f32,
+    /// For the covariance of a layer's inputs, and for the second moments of its rows.
+    pub usual: f32,
+    /// The inputs get the square of this times their number besides. Few rows say little of many inputs.
+    pub per_input: f32,
 }
 
 impl Default for Damping {
     fn default() -> Self {
-        Self { inputs: 1.0, outputs: 1.0, rows: 1.0 }
+        Self { usual: 1.0, per_input: 0.0 }
     }
 }
 
@@ -65,7 +63,6 @@ impl Step {
     pub fn is_sane(&self) -> bool {
         let shares =
             [self.momentum_share, self.nesterov, self.statistics_share, self.average_share];
-        let Damping { inputs, outputs, rows } = self.damping;
         (0.0..=LONGEST_STEP).contains(&self.length)
             && (0.0..=1e4).contains(&self.lead)
             && (0.0..=adam::MOST_STRETCH).contains(&self.stretch)
@@ -73,7 +70,8 @@ impl Step {
             && self.power.is_none_or(|power| (0.0..=f32::MAX).contains(&power))
             && (0.0..=f32::MAX).contains(&self.rate.value())
             && shares.iter().all(|share| (0.0..=1.0).contains(share))
-            && [inputs, outputs, rows].iter().all(|damping| (1e-6..=1e6).contains(damping))
+            && (1e-6..=1e6).contains(&self.damping.usual)
+            && (0.0..=1.0).contains(&self.damping.per_input)
             && self.ridge.is_sane()
             && self.progress.is_sane()
     }

@@ -111,7 +111,7 @@ fn a_strip_whose_optimiser_state_is_absurd_starts_afresh() {
 
 #[test]
 fn a_wide_layer_whose_few_live_inputs_are_all_alike_still_moves() {
-    let (len, damping) = (2 * 4096, Damping { inputs: 1e-6, ..Damping::default() });
+    let (len, damping) = (2 * 4096, Damping { usual: 1e-6, ..Damping::default() });
     let before = Params::new(&vec![0.0; len], &deal(&[[2, 4096]], 1)[0], &Rate::Adam(0.01).into());
     let sum: Vec<i32> = (0..len).map(|at| i32::from(at % 4096 < 2)).collect();
     let after = before.stepped(&Step { damping, ..step() }, &sum, 0.1);

@@ -27,12 +27,17 @@ def found_locally(
     folder: Location,
     *,
     stations: int,
-    planned_s: float,
+    planned_s: float | None = None,
+    planned_steps: int | None = None,
     stream: Literal["full", "coarse"] | None = None,
 ) -> list[Path]:
     """Founds a run whose stations are all on this machine, and returns their folders.
 
+    It trains for `planned_s` seconds, or until its slow stations have taken `planned_steps` steps,
+    whichever comes first.
+
     `stream` says what travels outward: whole sums, or changes of about a bit a parameter. By default
     that follows from the model's size.
     """
-    return _local.found(Model(model, optimizer).save, Path(folder), stations, planned_s, stream)
+    plan = _local.Plan(stations, planned_s, planned_steps, stream)
+    return plan.found(Model(model, optimizer).save, Path(folder))

@@ -7,6 +7,7 @@ import random
 import socket
 import tempfile
 from collections.abc import Callable
+from dataclasses import dataclass
 from itertools import islice
 from pathlib import Path
 
@@ -17,14 +18,26 @@ LOOPBACK_MBIT = 1000.0
 PORTS = range(20_000, 32_000)
 
 
-def found(
-    save: Callable[[Path], None], folder: Path, stations: int, planned_s: float, stream: str | None
-) -> list[Path]:
-    """Founds a run on the first weights that `save` writes, and returns its stations' folders."""
-    places = [(address, LOOPBACK_MBIT) for address in _local_addresses(stations)]
-    with tempfile.TemporaryDirectory() as scratch:
-        save(start := Path(scratch) / "start.safetensors")
-        return _native.found_locally(folder, start, places, planned_s, None, stream)
+@dataclass(frozen=True)
+class Plan:
+    """What the founder of such a run decides."""
+
+    stations: int
+    planned_s: float | None
+    planned_steps: int | None
+    stream: str | None = None
+
+    def found(self, save: Callable[[Path], None], folder: Path) -> list[Path]:
+        """Founds it on the first weights that `save` writes, and returns its stations' folders."""
+        lengths = [each for each in (self.planned_s, self.planned_steps) if each is not None]
+        if not lengths or min(lengths) <= 0:
+            raise ValueError("give planned_s or planned_steps, above zero")
+        places = [(address, LOOPBACK_MBIT) for address in _local_addresses(self.stations)]
+        with tempfile.TemporaryDirectory() as scratch:
+            save(start := Path(scratch) / "start.safetensors")
+            return _native.found_locally(
+                folder, start, places, self.planned_s, None, self.stream, self.planned_steps
+            )
 
 
 def _local_addresses(count: int) -> list[str]:

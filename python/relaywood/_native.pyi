@@ -37,7 +37,8 @@ def found_locally(
     folder: Path,
     start: Path,
     stations: Sequence[tuple[str | None, float]],
-    planned_s: float,
+    planned_s: float | None,
     quant_step: float | None,
     stream: str | None,
+    planned_steps: int | None = None,
 ) -> list[Path]: ...

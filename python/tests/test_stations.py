@@ -10,6 +10,7 @@ import time
 import tomllib
 import urllib.request
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -49,6 +50,25 @@ def test_each_accepted_update_gets_one_verdict(start):
     assert accepted and sorted(verdict.update for verdict in verdicts) == sorted(set(accepted))
     assert all(verdict.round for verdict in verdicts)
     assert optimizer.receipts() == []
+
+
+def test_a_run_that_is_planned_in_steps_ends_by_its_slow_stations_count(tmp_path):
+    folders = relaywood.found_locally(*build(), tmp_path, stations=2, planned_steps=60)
+
+    def train(folder, pause_s):
+        model, inner = build()
+        with relaywood.Optimizer(model, inner, folder) as optimizer:
+            while optimizer.running:
+                step(model, optimizer)
+                time.sleep(pause_s)
+            status = optimizer.status()
+            optimizer.finish(timeout_s=120)
+        return status
+
+    with ThreadPoolExecutor(2) as pool:
+        quick, slow = pool.map(train, folders, (0.02, 0.15))
+    assert 45 <= slow.steps < quick.steps and quick.progress == slow.progress == 1
+    assert slow.steps < 180
 
 
 def test_a_station_that_starts_after_the_close_has_the_final_model(start, tmp_path):

@@ -1,13 +1,13 @@
 //! The commands given by a run's operator.
 
-use std::num::NonZeroUsize;
+use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use relaywood_proto::{
-    Change, Direction, Forecast, Genesis, Limit, Plan, Station, StationId, Stream, Trust,
+    Change, Direction, Forecast, Genesis, Limit, Plan, Settings, Station, StationId, Stream, Trust,
 };
 use relaywood_station::Error;
 use relaywood_station::deploy::{Card, Founding, Operator};
@@ -97,8 +97,11 @@ pub struct Found {
     #[arg(long, value_name = "WIDTHS", value_delimiter = ',')]
     mlp: Vec<NonZeroUsize>,
     /// How long training is meant to take, as in "10d" or "90s". The rate falls towards the end
-    #[arg(long, value_parser = humantime::parse_duration)]
-    duration: Duration,
+    #[arg(long, value_parser = humantime::parse_duration, required_unless_present = "steps")]
+    duration: Option<Duration>,
+    /// Or how many steps the slow stations are to take. With both, whichever comes first
+    #[arg(long)]
+    steps: Option<NonZeroU32>,
     /// The learning rate, for the optimiser that the weights' file names, or else for synchronous SGD
     /// with momentum 0.9 [default: the file's own, or 0.1 for the built-in MLP]
     #[arg(long)]
@@ -169,10 +172,11 @@ impl Found {
             stations: self.cards.load()?,
             weights: self.weights.clone().map_or_else(|| self.write_mlp(scratch.path()), Ok)?,
             rate: self.rate.or(self.weights.is_none().then_some(0.1)),
-            planned_s: self.duration.as_secs_f32(),
+            planned_s: self.duration.map_or(Settings::NO_DEADLINE_S, |time| time.as_secs_f32()),
         };
         let operator = Operator::found(folder, founding, |settings| {
             settings.norm_bound = self.norm_bound.unwrap_or(settings.norm_bound);
+            settings.planned_steps = self.steps.map(NonZeroU32::get);
             settings.staleness_bound = self.staleness_bound;
             settings.refuse_after = self.refuse_after;
             settings.council_size = self.council_size;

@@ -140,16 +140,31 @@ impl Chain {
         Some(SealedMetadata { seal: self.head.clone()?, metadata: self.metadata.clone() })
     }
 
-    /// How long training is to take: as planned, unless the operator has said otherwise.
+    /// How long training is to take: as planned, unless the operator has said otherwise. For a plan
+    /// in steps it is a forecast from the pace so far.
     pub fn planned_s(&self, settings: &Settings) -> f32 {
+        let done = self.share_of_steps(settings);
+        let forecast_s = if done > 0.0 { self.elapsed_s() / done } else { f32::INFINITY };
+        self.deadline_s(settings).min(forecast_s)
+    }
+
+    fn deadline_s(&self, settings: &Settings) -> f32 {
         self.metadata.admin.finish_at_s.unwrap_or(settings.planned_s)
+    }
+
+    /// How much of a plan in steps is done. It is zero once the operator has set a time instead.
+    fn share_of_steps(&self, settings: &Settings) -> f32 {
+        let planned = settings.planned_steps.filter(|_| self.metadata.admin.finish_at_s.is_none());
+        let taken =
+            || self.metadata.marks.iter().map(|mark| mark.progress.steps()).fold(0.0, f64::max);
+        planned.map_or(0.0, |planned| (taken() / f64::from(planned)) as f32)
     }
 
     /// Whether training is over when the run's clock, which starts with the first round parameters, reads this.
     pub(crate) fn is_overtime(&self, elapsed_s: f32, settings: &Settings) -> bool {
         let started =
             self.latest_round_params().is_some() || self.metadata.admin.finish_at_s.is_some();
-        started && elapsed_s >= self.planned_s(settings)
+        started && (elapsed_s >= self.deadline_s(settings) || self.share_of_steps(settings) >= 1.0)
     }
 
     /// Whether the operator's run has had its training time. Stations then flush no more updates.

@@ -94,6 +94,8 @@ pub struct Settings {
     pub from_scratch: bool,
     /// How long training is meant to take. The rate falls towards the end.
     pub planned_s: f32,
+    /// If set, training ends sooner, once the slow stations have taken this many steps.
+    pub planned_steps: Option<u32>,
     /// The L2 distance that one message can move the model. Infinity lifts every limit on norms.
     pub norm_bound: f32,
     /// Updates older than this many sweeps are down-weighted.
@@ -122,6 +124,9 @@ pub struct Settings {
 }
 
 impl Settings {
+    /// The `planned_s` of a run that is planned in steps alone: over thirty years.
+    pub const NO_DEADLINE_S: f32 = 1e9;
+
     /// How long a healthy station may be too busy to answer. In lock-step it works through a whole
     /// sweep at once.
     pub(crate) fn busy_time(&self) -> Micros {
@@ -159,6 +164,7 @@ impl Settings {
             optimizer: optimizer.into(),
             from_scratch: relaywood_optim::is_random(weights, shapes),
             planned_s,
+            planned_steps: None,
             // A sealed step gets half of this: far more than an honest round needs, and far less
             // than would erase the model.
             norm_bound: (norm / 2.0).max(2.0),

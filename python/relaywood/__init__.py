@@ -8,15 +8,21 @@
         optimizer.step(loss=loss)
     optimizer.finish()
 
-`docs/python.md` is the guide.
+`docs/python.md` is the guide. `relaywood.arrays` does the same for JAX and NumPy, without torch.
 """
 
-from ._founding import found_locally, save
-from ._model import average_buffers
+import importlib
+from typing import TYPE_CHECKING
+
+from . import arrays
 from ._native import Error, MismatchError, UnsupportedError
 from ._news import Receipt, Status, UpdateId
-from ._optimizer import Optimizer
-from ._schedule import plan_scheduler
+
+if TYPE_CHECKING:
+    from ._founding import found_locally, save
+    from ._model import average_buffers
+    from ._optimizer import Optimizer
+    from ._schedule import plan_scheduler
 
 __all__ = [
     "Error",
@@ -26,8 +32,30 @@ __all__ = [
     "Status",
     "UnsupportedError",
     "UpdateId",
+    "arrays",
     "average_buffers",
     "found_locally",
     "plan_scheduler",
     "save",
 ]
+
+#: The names that need torch, and their modules. Those are imported at their first use.
+_WITH_TORCH = {
+    "Optimizer": "_optimizer",
+    "average_buffers": "_model",
+    "found_locally": "_founding",
+    "plan_scheduler": "_schedule",
+    "save": "_founding",
+}
+
+
+def __getattr__(name: str) -> object:
+    if name not in _WITH_TORCH:
+        raise AttributeError(f"module 'relaywood' has no attribute '{name}'")
+    try:
+        return getattr(importlib.import_module(f".{_WITH_TORCH[name]}", __name__), name)
+    except ModuleNotFoundError as error:
+        if error.name != "torch":
+            raise
+        remedy = "pip install 'relaywood[torch]', or use relaywood.arrays"
+        raise ImportError(f"relaywood.{name} needs PyTorch: {remedy}") from error

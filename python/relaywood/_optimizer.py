@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import math
-import os
 import sys
 from collections.abc import Callable, Iterable, Iterator, Sized
 from contextlib import contextmanager
@@ -14,7 +13,7 @@ from typing import Any, Self, TypeVar
 import torch
 from torch import Tensor, nn
 
-from . import _lab
+from . import _lab, _launch
 from ._files import Location
 from ._groups import Optimizers
 from ._habits import NEW_GROUP, Watch
@@ -48,14 +47,14 @@ class Optimizer(torch.optim.Optimizer):
         super().__init__(self._model.groups, {} if others else first.defaults)
         self._watch = Watch(self._model)
         self._has_begun = self._is_validating = False
-        self._station: Station | _lab.Station
+        self._station: Station | _lab.Station | _launch.Founder
         with _keeping_denormals():
             if _lab.connection:
                 self._station = _lab.Station(_lab.connection, self._model)
-            elif folder := folder or os.environ.get("RELAYWOOD_STATION"):
-                self._station = Station(Path(folder), self._model)
+            elif founder := _launch.founder(self._model.save):
+                self._station = founder
             else:
-                raise Error("name this station's folder, as `folder=` or in $RELAYWOOD_STATION")
+                self._station = Station(_launch.station_folder(folder), self._model)
         self._watch.remember_weights()
 
     def step(
@@ -110,6 +109,7 @@ class Optimizer(torch.optim.Optimizer):
 
     def repeat(self, loader: Iterable[Batch]) -> Iterator[Batch]:
         """Goes through `loader` again and again, for as long as the run lasts."""
+        self._begin()
         if isinstance(dataset := getattr(loader, "dataset", None), Sized):
             self._station.set_rows(len(dataset))
         while self.running:

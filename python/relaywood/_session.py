@@ -80,6 +80,10 @@ class Session:
     def _join(self) -> None:
         self._wait("the run's model", lambda: self._read() or self._read_final())
 
+    def check(self, description: str) -> None:
+        """Compares it with the run's in full. The start allows for a scheduler that is yet to come."""
+        self._native.check(description)
+
     def progress(self) -> float:
         """As of the last time that the node was not busy."""
         if not self._closed:

@@ -37,7 +37,7 @@ class Station(Session):
             )
 
     def begin(self) -> None:
-        self._native.check(self._model.describe())
+        self.check(self._model.describe())
 
     def step(self, gradients: list[Tensor | None], loss: float) -> None:
         def arrays() -> list[Array | int]:

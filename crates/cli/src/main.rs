@@ -3,6 +3,7 @@
 mod builtin;
 mod history;
 mod lab;
+mod launch;
 mod ledger;
 mod logging;
 mod operator;
@@ -27,6 +28,8 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Train a Python script as several stations on this machine. The same command resumes
+    Launch(launch::Launch),
     /// Run and audit a whole cluster on this machine
     #[command(subcommand)]
     Lab(lab::Command),
@@ -48,6 +51,7 @@ fn main() -> ExitCode {
     let Arguments { command, logging } = Arguments::parse();
     logging.start();
     let outcome = match command {
+        Command::Launch(command) => command.run(),
         Command::Lab(command) => command.run(),
         Command::Station(command) => command.run(),
         Command::Operator(command) => command.run(),

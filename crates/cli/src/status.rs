@@ -73,15 +73,18 @@ impl Status {
 fn fetch(url: &str) -> Result<Overview> {
     let deadline = Instant::now() + PATIENCE;
     loop {
-        let request = ureq::get(format!("{url}/overview.json")).config().proxy(None);
-        let mut response = request.timeout_global(Some(Duration::from_secs(5))).build().call()?;
-        let overview: Overview =
-            serde_json::from_reader(io::BufReader::new(response.body_mut().as_reader()))?;
+        let overview = fetch_once(url)?;
         if overview.complete || Instant::now() > deadline {
             return Ok(overview);
         }
         std::thread::sleep(Duration::from_millis(150));
     }
+}
+
+pub fn fetch_once(url: &str) -> Result<Overview> {
+    let request = ureq::get(format!("{url}/overview.json")).config().proxy(None);
+    let mut response = request.timeout_global(Some(Duration::from_secs(5))).build().call()?;
+    Ok(serde_json::from_reader(io::BufReader::new(response.body_mut().as_reader()))?)
 }
 
 fn words(condition: Condition) -> String {

@@ -351,7 +351,12 @@ impl Node {
             (_, Epoch(epoch)) => follower.handle_epoch(cx, link, epoch)?,
             (_, Correction(theirs)) => {
                 let released = origin.released();
-                return follower.handle_correction(cx, place, link.peer(), *theirs, released);
+                let (peer, is_dialled) = (link.peer(), matches!(link, Out(_)));
+                let change = follower.handle_correction(cx, place, peer, *theirs, released)?;
+                if change.is_some() && is_dialled && !follower.chain().roster().may_relay(peer) {
+                    tree.borrow_from(peer);
+                }
+                return Ok(change);
             }
             _ if !follower.shares_epoch(link) => {}
 
@@ -758,6 +763,11 @@ impl Node {
     /// The round of this station's copy of a fragment, which may be behind the metadata or ahead of it.
     pub fn fragment_round(&self, id: FragmentId) -> Option<Round> {
         Some(self.follower.replica().get(id)?.round)
+    }
+
+    /// Whether this station has a seat, and nothing in its log to answer an inquiry with.
+    pub fn has_empty_seat(&self) -> bool {
+        self.consensus.seat().is_some_and(|council| !council.has_log())
     }
 
     /// Panics if any role's invariants are broken. They hold whenever [`poll_output`](Self::poll_output)

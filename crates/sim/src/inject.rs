@@ -2,7 +2,7 @@
 
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
-use relaywood_proto::{File, MS, Micros, Output, SECOND, StationId, founding_writes};
+use relaywood_proto::{MS, Micros, Output, SECOND, StationId, founding_writes};
 
 use crate::agenda::Action;
 use crate::check::Checked;
@@ -165,9 +165,6 @@ impl World {
         if founding.iter().all(|write| disk.read(write.file) == write.records) {
             self.record.branches.pristine.insert(id);
         }
-        if disk.read(File::Council).is_empty() {
-            self.emptied.insert(id);
-        }
         self.witness_disk(id)?;
         self.witness(id, Happening::DiskLost(since))
     }
@@ -199,9 +196,6 @@ impl World {
 
     /// A station that lost its disk has recovered once it votes, or has gone on for a while without a seat.
     pub(crate) fn note_recovery(&mut self, id: StationId) {
-        if self.emptied.contains(&id) && self.node(id).is_some_and(|node| node.status().voting) {
-            self.emptied.remove(&id);
-        }
         let Some((round, node)) = self.damaged.get(&id).zip(self.node(id)) else { return };
         let status = node.status();
         if status.voting || !status.member && status.round > *round + 8 {

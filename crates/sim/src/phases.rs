@@ -100,8 +100,13 @@ impl World {
             false => goal(world),
         };
         let mut outcome = self.await_goal(&holds_or_is_void);
-        if outcome.as_ref().is_err_and(|end| end.promise == progress::PROMISE) && self.rescue()? {
-            outcome = self.await_goal(&holds_or_is_void);
+        // A founder that restarts before it has begun must be asked again.
+        for _ in 0..2 {
+            if outcome.as_ref().is_err_and(|end| end.promise == progress::PROMISE)
+                && self.rescue()?
+            {
+                outcome = self.await_goal(&holds_or_is_void);
+            }
         }
         match self.record.branches.is_unjudged {
             true => outcome.and(Err(Violation::new(BEYOND_PROMISES, String::new()))),

@@ -34,10 +34,10 @@ impl World {
     /// A member on an old disk may remember an earlier council.
     fn lacks_logs(&self) -> bool {
         self.record.electorates.all.iter().any(|one| {
-            let is_lost = |id: &&StationId| self.emptied.contains(id) || self.node(**id).is_none();
+            let is_lost = |id: &&StationId| self.node(**id).is_none_or(Node::has_empty_seat);
             one.is_council_alone()
                 && 2 * one.council.iter().filter(is_lost).count() >= one.council.len()
-        }) && self.record.branches.may_abandon
+        }) && self.record.branches.is_overrun
     }
 
     /// Whether most copies of the stable round went with lost disks, and no station that may relay has

@@ -1,6 +1,6 @@
 //! The simulated world, and the loop that runs it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rand::SeedableRng;
@@ -34,8 +34,6 @@ pub struct World {
     pub(crate) ambushes: Vec<Fault>,
     /// Stations whose votes went with their disks, each with the newest round at the time.
     pub(crate) damaged: BTreeMap<StationId, Round>,
-    /// Members that have been without a log since they last voted.
-    pub(crate) emptied: BTreeSet<StationId>,
     /// Whether faults have followed a death before the run could get over it.
     pub(crate) is_freshly_bereaved: bool,
     pub(crate) answers: Answers,
@@ -76,7 +74,6 @@ impl World {
             checkers: check::all(&scenario),
             ambushes: Vec::new(),
             damaged: BTreeMap::new(),
-            emptied: BTreeSet::new(),
             is_freshly_bereaved: false,
             answers: Answers::default(),
             has_had_three_voters: genesis.council.len() >= 3,
@@ -202,7 +199,6 @@ impl World {
             _ => None,
         };
         if let Some(head) = winner.and_then(|id| self.node(id)?.chain().head().cloned()) {
-            self.emptied.insert(station);
             self.record.note_switch(&head)?;
         }
         self.record.enter(now, station, &happening)?;

@@ -175,3 +175,15 @@ fn a_seal_that_was_left_to_raft_reaches_a_member_that_raft_does_not_feed() {
         assert_eq!(finished(scenario).record().tally().abandoned, 0);
     }
 }
+
+/// The council forgets the last seconds, and the other relays were cut off for them.
+#[test]
+fn a_demoted_station_that_alone_has_the_newest_model_hands_it_over() {
+    let forget = Harm::Crash { loss: Loss::Recent(4 * SECOND), silent: false };
+    let faults =
+        vec![fault(8_000, 10_000, &[4, 5], CUT_OFF), fault(10_000, 10_500, &[0, 1, 2], forget)];
+    let operator = changing_trust(&[(9_000, 3)]);
+    let tally =
+        finished(Scenario { operator, reckless: true, ..cluster(6, 3, faults) }).record().tally();
+    assert_eq!((tally.abandoned, tally.waited, tally.beyond_promises), (0, 0, 0));
+}

@@ -183,6 +183,10 @@ impl Council {
         self.log().round_at(self.log().last().index)
     }
 
+    pub fn has_log(&self) -> bool {
+        self.raft.last().index > 0
+    }
+
     pub fn is_voting(&self) -> bool {
         matches!(self.rejoin, Rejoin::Done) && self.log().applied.voters.contains(&self.me)
     }

@@ -67,7 +67,7 @@ impl Relay {
         (peer, parcel): (StationId, Parcel),
     ) -> Result<(), Rejection> {
         let (chain, edge, round) = (follower.chain(), parcel.edge, parcel.round);
-        if self.children.on_edge(peer, edge).is_none() {
+        if self.children.on_edge(peer, edge).is_none() || !chain.roster().may_relay(cx.me) {
             return Ok(());
         }
         let guest = self.children.guests.entry(peer);
@@ -230,7 +230,7 @@ impl Relay {
         self.sums.assert_invariants(chain.round());
         let is_connected = |guest: &StationId| cx.effects.is_open(Link::In(*guest));
         assert!(self.children.guests.keys().all(is_connected), "a guest has no connection");
-        let may_relay = || chain.roster().may_relay(cx.me) && follower.is_whole();
+        let may_relay = || chain.may_lend(cx.me) && follower.is_whole();
         assert!(self.is_childless() || may_relay(), "a station has children that it cannot serve");
     }
 }

@@ -239,6 +239,12 @@ impl Chain {
         self.roster().is_trusted(child) || self.metadata.sponsors.allow(parent, child, self.round())
     }
 
+    /// Whether a station may hand over the model while no seals come. One that the operator has demoted
+    /// may have the only copy, and the metadata vouches for all that it sends.
+    pub(crate) fn may_lend(&self, station: StationId) -> bool {
+        self.roster().may_relay(station) || self.metadata.admin.commands() > 0
+    }
+
     /// Whether the station is in quarantine.
     pub fn is_quarantined(&self, station: StationId) -> bool {
         self.metadata.quarantined.contains(&station)

@@ -142,6 +142,10 @@ impl Tree {
             false => (cx.now, 1, false),
         };
         let (chain, whole) = (follower.chain(), follower.is_whole());
+        let lender = self.uplink.lender.take_if(|_| whole);
+        if lender.is_some_and(|lender| self.is_below(lender)) {
+            return Some(Move { to: None, reason: MoveReason::Released });
+        }
         let situation = Situation { chain, progress_at, period, whole, quiet };
         self.uplink.review(cx.now, &situation, &mut self.links, &mut cx.effects)
     }
@@ -173,6 +177,11 @@ impl Tree {
         let may_resend =
             chain.roster().is_trusted(cx.me) && to_leader && reason != MoveReason::BetterPlace;
         Moved { schedule: heartbeat.and_then(|heartbeat| heartbeat.schedule), may_resend }
+    }
+
+    /// A station that may not relay has brought us its metadata. No relay may have the model that goes with it.
+    pub fn borrow_from(&mut self, lender: StationId) {
+        self.uplink.lender = Some(lender);
     }
 
     /// Keeps away from a station for a while.
@@ -374,10 +383,12 @@ impl Tree {
     /// Whether this station takes children. A leader backs off by resigning, and until then has to serve.
     /// So does an orphan: no seals are coming, and a council that has lost its disks may need its model.
     pub fn is_serving(&self, cx: &Context, follower: &Follower) -> bool {
-        follower.chain().roster().may_relay(cx.me)
-            && follower.is_whole()
-            && !follower.has_diverged()
-            && (self.parent().is_none() || !self.congestion.is_backing_off(cx.now))
+        let chain = follower.chain();
+        let is_able = match self.parent() {
+            None => chain.may_lend(cx.me),
+            Some(_) => chain.roster().may_relay(cx.me) && !self.congestion.is_backing_off(cx.now),
+        };
+        is_able && follower.is_whole() && !follower.has_diverged()
     }
 
     /// Something has come from the parent on the bulk lane. If it is a seal with its sum, it was `sent_at`.

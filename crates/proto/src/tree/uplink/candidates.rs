@@ -69,6 +69,7 @@ impl Uplink {
             candidates
                 .extend(strangers.filter(|id| roster.may_relay(*id)).map(Candidate::last_resort));
         }
+        candidates.extend(self.lender.filter(|_| trouble.is_some()).map(Candidate::last_resort));
         candidates.extend(self.donors.iter().copied().map(Candidate::planned));
         candidates.retain(|candidate| candidate.station != self.me);
         candidates

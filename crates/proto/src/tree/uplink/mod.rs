@@ -70,6 +70,8 @@ pub(crate) struct Uplink {
     pub backoffs: ParentBackoffs,
     /// Stations that have seals which the council has forgotten. They are tried wherever they are.
     pub donors: Vec<StationId>,
+    /// A station that may not relay, and is a last resort for the model until we have it.
+    pub lender: Option<StationId>,
     after_slow_parent: Backoff,
     after_silent_parent: Backoff,
 }
@@ -86,6 +88,7 @@ impl Uplink {
             cycle_at: None,
             backoffs: ParentBackoffs::default(),
             donors: Vec::new(),
+            lender: None,
             after_slow_parent: AFTER_SLOW_PARENT,
             after_silent_parent: AFTER_SILENT_PARENT,
         }

@@ -99,8 +99,8 @@ impl World {
         })
     }
 
-    /// Founds a new council on that station. Says whether there is one.
-    pub(crate) fn found_epoch(
+    /// Founds a new council on the most advanced station in reach. Says whether there is one.
+    pub fn found_epoch(
         &mut self,
         accepts_loss: bool,
         is_in_reach: impl Fn(StationId) -> bool,

@@ -434,3 +434,23 @@ fn a_station_on_a_far_longer_abandoned_history_soon_gives_it_up() {
     assert!(longest > Some(world.record().round() + 20), "{longest:?}");
     assert_eq!(Some(world.node(StationId(3)).unwrap().status().term), term_of_leader(&world));
 }
+
+/// The operator founds a council on a station that was cut off, though the rest have given receipts since.
+#[test]
+fn a_new_epoch_takes_no_stations_updates_unless_the_operator_has_accepted_that() {
+    for accepts_loss in [false, true] {
+        let Scenario { settings, calm_at, .. } = scenario(Vec::new());
+        let (faults, operator) =
+            (vec![fault(5_000, 16_000, 3..4, CUT_OFF)], Some(Operator::default()));
+        let mut scenario = Scenario { faults, operator, calm_at, ..Scenario::quiet(4, 1) };
+        scenario.settings.round_ms = settings.round_ms;
+        let mut world = World::new(scenario);
+        world.run_until(15 * SECOND).unwrap();
+        world.stop_judging();
+        assert!(world.found_epoch(accepts_loss, |id| id == StationId(3)).unwrap());
+        world.run_until(25 * SECOND).unwrap();
+        let is_forked =
+            |id| matches!(world.node(StationId(id)).unwrap().halted(), Some(Halt::Fork { .. }));
+        assert_eq!([0, 1, 2].map(is_forked), [!accepts_loss; 3]);
+    }
+}

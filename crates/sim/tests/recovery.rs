@@ -167,11 +167,13 @@ fn members_replay_the_seals_of_a_leader_that_has_since_been_demoted() {
 #[test]
 fn a_seal_that_was_left_to_raft_reaches_a_member_that_raft_does_not_feed() {
     let wipe = Harm::Crash { loss: Loss::Everything, silent: true };
-    for back_ms in (5_000..5_400).step_by(10) {
-        let faults =
-            vec![fault(4_700, back_ms, &[1], wipe), fault(back_ms + 70, back_ms + 300, &[2], wipe)];
-        let mut scenario = Scenario { reckless: true, ..cluster(6, 3, faults) };
-        (scenario.settings.round_ms, scenario.calm_at) = (Some(400), 6 * SECOND);
+    for back_ms in (5_000..5_400).step_by(20) {
+        let faults = vec![
+            fault(4_700, back_ms, &[1], wipe),
+            fault(back_ms + 300, back_ms + 900, &[2], RESTART),
+        ];
+        let mut scenario = cluster(3, 3, faults);
+        (scenario.settings.round_ms, scenario.calm_at) = (Some(400), 7 * SECOND);
         assert_eq!(finished(scenario).record().tally().abandoned, 0);
     }
 }

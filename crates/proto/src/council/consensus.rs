@@ -48,10 +48,12 @@ fn testimony(follower: &Follower, promise: &Promise) -> Testimony {
     let is_ours = follower.replica().behind(chain).all(|(_, round)| round.is_some());
     let reached = follower.reached().filter(|round| is_ours && *round > Round(0));
     let (term, round) = chain.metadata().absent.changed_in;
+    let sealed = reached.map(|round| Progress { term: chain.term(), round }).unwrap_or_default();
     Testimony {
-        sealed: reached.map(|round| Progress { term: chain.term(), round }).unwrap_or_default(),
+        sealed,
         stable: chain.stable(),
-        recounted: Progress { term, round },
+        // Metadata alone has made nothing stable, and the council may have no way to get its model.
+        recounted: Progress { term, round }.min(sealed),
         promised: promise.durable_term(follower.epoch()),
     }
 }

@@ -30,3 +30,28 @@ impl Participation {
         trusted + others
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::state::fixtures::genesis;
+    use crate::{Incarnation, Station, StationId, Trust, UpdateId};
+
+    #[test]
+    fn a_partly_trusted_station_counts_once_however_many_updates_it_names() {
+        let mut roster = genesis().roster;
+        roster.0.push(Station { trust: Trust::Partial, ..roster.0[0].clone() });
+        let offer = |origin| {
+            let id = |sequence| UpdateId {
+                origin: StationId(origin),
+                incarnation: Incarnation(1),
+                sequence,
+            };
+            Vec::from_iter(
+                (0..5).map(|sequence| Entry { id: id(sequence), verdict: Verdict::Full }),
+            )
+        };
+        let count = |origin| Participation::default().count(&offer(origin), &roster, 1.0);
+        assert_eq!([0, 1].map(count), [5, 1]);
+    }
+}

@@ -491,6 +491,27 @@ mod tests {
     }
 
     #[test]
+    fn two_voters_count_a_third_that_one_of_their_logs_would_add() {
+        let ids = |count| Vec::from_iter((0..count).map(StationId));
+        let mut inquiry = Inquiry::new(0, 0);
+        for (id, index, proposed) in [(0, 5, 2), (1, 6, 3)] {
+            let (last, voters) = (Some(Position { term: 1, index }), (FOUNDING, ids(2)));
+            let standing =
+                Standing { last, voters, proposed: ids(proposed), ..Standing::default() };
+            inquiry.note(0, StationId(id), standing);
+        }
+        assert_eq!(inquiry.latest_voters(), ids(3));
+    }
+
+    #[test]
+    fn a_member_below_its_floor_votes_for_no_log_that_is_too() {
+        let at = |index| Position { term: 1, index };
+        let behind = |admitted| Rejoin::Behind { floor: at(9), admitted, since: 0 };
+        assert_eq!([8, 9].map(|index| behind(false).may_vote_for(at(index))), [false, true]);
+        assert!(!behind(true).may_vote_for(at(9)));
+    }
+
+    #[test]
     fn an_empty_disk_counts_only_when_everyone_has_answered() {
         assert_eq!(floor_from(&[None, Some(9), Some(9), Some(9)], 5), None);
         assert_eq!(floor_from(&[None, Some(9), Some(8)], 3), Some(9));

@@ -84,7 +84,7 @@ pub(crate) struct Testimony {
     pub sealed: Progress,
     /// The newest round that it knows to be stable.
     pub stable: Round,
-    /// The last seal that it knows to have changed which stations count.
+    /// No seal that its model has had, after this one, has changed which stations count.
     pub recounted: Progress,
     /// The term that it has promised on disk.
     pub promised: u64,

@@ -217,6 +217,10 @@ impl Child {
         let of_no_use = self.behind.contains_key(&chain.layout().fragment_of(self.next));
         self.next = self.next + 1;
         let remainder = if of_no_use || self.is_spared { Remainder::Withheld } else { remainder() };
+        // It will take nothing from Raft until it has that fragment, and its request may be long on the way.
+        if matches!(remainder, Remainder::Withheld) {
+            self.needy_at = Some(now);
+        }
         Message::Sealed { edge: self.edge, sent_at: now, seal: sealed.seal.clone(), remainder }
     }
 }

@@ -141,8 +141,9 @@ fn a_member_acknowledges_nothing_on_the_strength_of_an_abandoned_log() {
     ]);
     scenario.settings.council_size = Some(7);
     let mut world = World::new(scenario);
-    world.run_until(20_100 * MS).unwrap();
+    world.run_until(20 * SECOND).unwrap();
     let old_term = term_of_leader(&world);
+    world.run_until(20_100 * MS).unwrap();
     // They are paused for a tenth of a second at a time, until a new leader has sealed.
     while term_of_leader(&world) <= old_term {
         let now_ms = world.now() / MS;

@@ -22,6 +22,8 @@ struct Pair {
     edge: EdgeId,
     /// The messages that the leaf has rejected.
     rejected: usize,
+    /// How often it has doubted its own history, and asked for its parent's.
+    doubts: usize,
 }
 
 impl Pair {
@@ -37,7 +39,7 @@ impl Pair {
         genesis.initial = firsts.map(|params| Digest::of_params(&params)).collect();
         genesis.settings.norm_bound = NORM_BOUND;
         let nodes = [LEADER, LEAF].map(|me| start_node(genesis.clone(), me));
-        let mut pair = Pair { nodes, now: 0, edge: EdgeId(0), rejected: 0 };
+        let mut pair = Pair { nodes, now: 0, edge: EdgeId(0), rejected: 0, doubts: 0 };
         pair.wait(5000 * MS);
         assert_ne!(pair.weights(), Some(vec![1.0; LEN]));
         pair
@@ -77,6 +79,7 @@ impl Pair {
                     if let Message::Attach { edge, .. } = message {
                         self.edge = edge;
                     }
+                    self.doubts += usize::from(matches!(message, Message::WantMetadata));
                     if message.lane() == Lane::Bulk {
                         node.handle_sent(now, link);
                     }
@@ -301,5 +304,18 @@ fn a_merged_change_must_lead_to_the_sealed_state_and_stay_within_its_seals_bound
             (is_taken, is_taken),
             "{sent} for {sealed}"
         );
+    }
+}
+
+#[test]
+fn a_longer_history_is_reason_for_doubt_only_if_its_term_is_no_earlier() {
+    for (terms_back, doubts) in [(0, 1), (1, 0)] {
+        let mut pair = Pair::new();
+        let (seal, mut metadata) = pair.forge(50, &pair.moved_by(0.0));
+        metadata.ledger = Default::default();
+        let (term, digest) = (seal.term - terms_back, Digest::of(&metadata));
+        let seal = Arc::new(Seal { term, metadata: digest, ..Seal::clone(&seal) });
+        pair.tell_leaf(Message::Metadata { edge: pair.edge, seal, metadata: Box::new(metadata) });
+        assert_eq!((pair.doubts, pair.rejected), (doubts, 0));
     }
 }

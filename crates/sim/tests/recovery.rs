@@ -166,15 +166,17 @@ fn members_replay_the_seals_of_a_leader_that_has_since_been_demoted() {
 /// on an empty disk, and no later seal can commit without it.
 #[test]
 fn a_seal_that_was_left_to_raft_reaches_a_member_that_raft_does_not_feed() {
-    let wipe = Harm::Crash { loss: Loss::Everything, silent: true };
-    for back_ms in (5_000..5_400).step_by(20) {
+    let power_cut = |loss| Harm::Crash { loss, silent: true };
+    for back_ms in (5_000..5_400).step_by(10) {
         let faults = vec![
-            fault(4_700, back_ms, &[1], wipe),
-            fault(back_ms + 300, back_ms + 900, &[2], RESTART),
+            fault(4_300, back_ms, &[1], power_cut(Loss::Everything)),
+            fault(back_ms + 350, back_ms + 950, &[2], power_cut(Loss::Unsynced)),
         ];
         let mut scenario = cluster(3, 3, faults);
-        (scenario.settings.round_ms, scenario.calm_at) = (Some(400), 7 * SECOND);
-        assert_eq!(finished(scenario).record().tally().abandoned, 0);
+        scenario.settings.round_ms = Some(400);
+        let mut world = World::new(scenario);
+        world.run_until(12 * SECOND).unwrap();
+        assert!(world.record().round().0 > 20, "no seals after a return at {back_ms} ms");
     }
 }
 

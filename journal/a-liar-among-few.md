@@ -18,8 +18,8 @@ points. Each may move a quantile by 1%, so the leader tuned the run for the thre
 These were reasoned through, and only the last was built. What is said limits an outage's effect, and the gap limits a lie. Two stations
 still have only their 1% each. Every relay times the gaps, so a new leader has them at once.
 
-Four runs of each kind, on real stations for 120 s, then scored 70.0 to 70.9 with three trusted, and 68.9 to 71.0 with all 24.
-Norms, losses and latencies are still held near the trusted stations' own.
+Four runs of each kind, on real stations for 120 s, then scored 70.0 to 70.9 with three trusted, and 68.9 to 71.0 with all 24. With SGD's later
+step the means were 70.0 and 70.8. Norms, losses and latencies are still held near the trusted stations' own.
 
 ## Recovery
 

@@ -58,8 +58,8 @@ A parent cannot scale an update down, as the first trial did, since each must co
 Wrong guesses:
 
 - *That the trusted stations always show what is usual.* With only the eight slowest trusted, an honest leaf reached 1.03 budgets and
-  lost 16% of its weight. Where few are trusted, the middle leaf now counts too. The worst of 40 honest runs, of 8 or 64 stations with one to 22
-  trusted, then reached 0.80 budgets. With a fair quarter trusted it was 0.39, also over 900 s.
+  lost 16% of its weight. Where few are trusted, the middle leaf now counts too. The worst of 42 honest runs, of 8 or 64 stations with one to 22
+  trusted, then reached 0.83 budgets. With a fair quarter trusted it was 0.39, also over 900 s.
 - *That a ratio is enough.* In the first seconds a slow trusted station has done next to nothing, and honest ratios passed 1,000.
   Hence the floor of one first loss, and the wait where no loss is given.
 - *That the simulator's trainers were honest.* They send noise at the full clip for ever, and said that their loss was 1. One was
@@ -79,14 +79,36 @@ In the study, with quarantine, against 80.1 and 82.3 with no attacker:
 | knows its debt, and falls silent near the budget: pushing, cancelling, braking | 79.4, 80.1, 79.9 | 81.8, 81.5, 82.8 |
 | 13 attackers with one vector | 79.5 | 80.7 |
 
-On real stations, `scenarios/push.toml` with seeds 11, 12 and 13. The machine was crowded, and stations kept 91 to 94% of their pace.
+Both SGD's step and Adam's changed soon afterwards, and no threshold was touched. Five attacks that ignore their debt then cost up to 0.3 points with
+SGD, and 0.8 with Adam. Those that stay under the budget cost up to 1.1 and 0.8. These are one seed each.
 
-| | accuracy | quarantined |
-| --- | --- | --- |
-| no attack | 78.1, 76.6, 78.1 | nobody |
-| `push` | 78.6, 76.8, 78.2 | the attacker |
-| `cancel` | 78.2, 76.4, 77.9 | the attacker |
-| `brake` | 78.4, 77.1, 78.4 | the attacker |
-| no attack, one class each | 82.8, 83.2, 82.6 | nobody |
+**Honest stations that contradict everyone can be caught.** One station of 64 was given odd data. With SGD it kept 75% of its weight for random
+labels and for shifted ones, 16% for inputs times six, and all of it for mirrored inputs. With Adam only the inputs times six lost any, and kept 77%.
+Such stations do a little over three times the usual work. A larger budget would spare them, but an attacker that stays under it already costs a point.
 
-The PyTorch station of the first paragraph now leaves 77.3%, against 77.5%.
+On real stations, with `scenarios/push.toml` and five runs to an 8-core machine. Every check held in each. The attacker was always quarantined, and nobody else.
+
+| accuracy | the earlier step, seeds 11 to 13 | the later step, seeds 31 to 33 | that on the coarse stream, seeds 31 and 32 |
+| --- | --- | --- | --- |
+| no attack | 78.1, 76.6, 78.1 | 79.1, 82.2, 78.7 | 79.6, 81.9 |
+| `push` | 78.6, 76.8, 78.2 | 78.9, 82.3, 78.9 | 78.7, 82.2 |
+| `cancel` | 78.2, 76.4, 77.9 | 79.0, 82.0, 78.7 | **78.3**, 82.1 |
+| `brake` | 78.4, 77.1, 78.4 | 79.0, 82.1, 78.9 | 78.7, 81.7 |
+| no attack, one class each | 82.8, 83.2, 82.6 | 84.2, 83.7, 84.2 | 84.1, 83.8 |
+
+The figure in bold is 1.3 points down, so that column's first seed was run four more times. The means of all five are 79.1 with no attack,
+and 78.9, 78.8 and 78.7 for the three attacks. Runs with no attack ranged from 78.9 to 79.6.
+
+Among 640 stations at the consortium's speeds, for 900 s, with one run each:
+
+| | no attack | `push` | `cancel` |
+| --- | --- | --- | --- |
+| the earlier step | 81.0 | 81.0 | 80.7 |
+| the later step | 81.5 | 81.1 | 81.2 |
+
+Those runs had eight cores each, which is too few. Four of the six broke `delivery`, for 3 to 44 updates, one of them with no attacker. Every other check held.
+
+The PyTorch station of the first paragraph now leaves 77.3% against 77.5%, and with the later step 77.5% against 77.6%.
+
+Those models are short enough to be held whole. With two fragments of about 58,000 values, sketched into 16,384, on the coarse stream, `push` and
+`cancel` left 78.9% and 78.8% against 79.1%, and no station with one class was quarantined. Nothing larger has been attacked.

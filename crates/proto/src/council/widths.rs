@@ -14,6 +14,8 @@ pub(crate) struct Widths {
     pub outward: f32,
     /// What an entry takes to each member of the council.
     pub entry: f32,
+    /// One origin's update, on the coarse stream. Its quantisation step is chosen to make it this narrow.
+    pub update: Option<f32>,
 }
 
 /// The bits that a sum gains by having `ratio` times as many terms, rounded down to an eighth. It is in
@@ -37,19 +39,45 @@ impl Widths {
     /// For a sum and an outward vector of these sizes. On the full stream they are one and the same.
     pub fn new(settings: &Settings, sum: f32, outward: f32) -> Widths {
         let entry = if settings.is_coarse() { sum + outward } else { outward };
-        Widths { values: settings.layout.mean_len() as f32, sum, outward, entry }
+        let values = settings.layout.mean_len() as f32;
+        let update = settings.is_coarse().then_some(sum.min(values * COARSE_BITS));
+        Widths { values, sum, outward, entry, update }
     }
 
     /// What a round puts on the leader's link, in the busier direction. It takes sums from so many
     /// `children`, sends `seals` along the tree, and sends `entries` to members.
     pub fn at_leader(&self, children: usize, seals: usize, entries: usize) -> f32 {
-        let down = children as f32 * self.of_branch(1, children);
+        let down = children as f32 * self.of_share(children as f32);
         down.max(seals as f32 * self.outward + entries as f32 * self.entry)
     }
 
     /// The sum of a branch that has `branch` of the run's `stations`.
     pub fn of_branch(&self, branch: usize, stations: usize) -> f32 {
-        let saved = self.values * bits_for(stations as f32 / branch.max(1) as f32);
-        (self.sum - saved).max(self.sum.min(self.values * COARSE_BITS))
+        match self.update {
+            // Gradients that agree widen the whole sum, and leave each origin's update as it is.
+            Some(update) if branch <= 1 => update,
+            _ => self.of_share(stations as f32 / branch.max(1) as f32),
+        }
+    }
+
+    /// The sum of one of so many equal `parts` of the run, if their gradients are independent.
+    fn of_share(&self, parts: f32) -> f32 {
+        (self.sum - self.values * bits_for(parts)).max(self.sum.min(self.values * COARSE_BITS))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Stream;
+    use crate::state::fixtures::genesis;
+
+    #[test]
+    fn a_wide_sum_does_not_make_one_origins_update_wide_on_the_coarse_stream() {
+        let settings = Settings { stream: Stream::Coarse, ..genesis().settings };
+        let values = settings.layout.mean_len() as f32;
+        let widths = Widths::new(&settings, 7.0 * values, values);
+        let bits = [1, 160, 640].map(|branch| widths.of_branch(branch, 640) / values);
+        assert!((bits[0] - COARSE_BITS).abs() < 1e-6 && bits[1..] == [6.0, 7.0], "{bits:?}");
     }
 }

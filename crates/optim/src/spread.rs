@@ -12,13 +12,14 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 pub const PART_LEN: usize = 1 << 16;
 /// Only a large model's fragments are this long.
 const LONG: usize = 12 * PART_LEN;
-/// More threads than this, beside the caller's, mostly wait for memory, and crowd the trainer.
-const HELPERS: usize = 3;
+/// More threads than this, the caller's included, mostly wait for memory.
+const MOST_THREADS: usize = 8;
 
 /// Gives this thread helpers, until the result is dropped. It works alongside them, and so never
 /// waits for one that a busy machine has not yet woken.
 pub fn recruit() -> Option<ThreadPool> {
-    let builder = ThreadPoolBuilder::new().num_threads(1 + HELPERS).use_current_thread();
+    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(MOST_THREADS);
+    let builder = ThreadPoolBuilder::new().num_threads(threads).use_current_thread();
     builder.thread_name(|_| "spread".into()).build().ok()
 }
 

@@ -1,5 +1,7 @@
 //! How many bits a round puts on each kind of edge.
 
+use relaywood_optim::COARSE_QUANT_STEP;
+
 use crate::Settings;
 use crate::config::{COARSE_BITS, NOMINAL_BITS};
 
@@ -28,9 +30,10 @@ impl Widths {
     /// What is expected of a run of so many stations, before anything has been measured.
     pub fn nominal(settings: &Settings, stations: usize) -> Widths {
         let values = settings.layout.mean_len() as f32;
+        let finer = settings.quant_step.map_or(1.0, |step| COARSE_QUANT_STEP / step);
         let (sum, outward) = match settings.is_coarse() {
             // One origin's update takes about a bit for each value.
-            true => (COARSE_BITS + bits_for(stations as f32), COARSE_BITS),
+            true => (COARSE_BITS + bits_for(stations as f32 * finer * finer), COARSE_BITS),
             false => (NOMINAL_BITS, NOMINAL_BITS),
         };
         Widths::new(settings, values * sum, values * outward)

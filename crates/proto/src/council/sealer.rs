@@ -326,7 +326,7 @@ impl Sealer {
             from_scratch: desk.settings.from_scratch,
             rate: desk.settings.optimizer.rate,
             schedule: desk.settings.optimizer.schedule.as_ref(),
-            recipe: Recipe::DEFAULT,
+            recipe: if desk.settings.is_coarse() { Recipe::COARSE } else { Recipe::DEFAULT },
             quant_step: desk
                 .settings
                 .quant_step

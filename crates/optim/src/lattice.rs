@@ -20,8 +20,8 @@ use crate::{Params, Step, spread};
 /// The quantisation step that suits such a run, against an update's root mean square. An update then
 /// takes as few bits as a change.
 pub const COARSE_QUANT_STEP: f32 = 4.0;
-/// The spacing, against a step's mean size. One weight in five then moves, which takes 0.9 bits each.
-const STEPS_PER_SPACING: f32 = 5.0;
+/// The spacing, against a step's mean size. One weight in seven then moves, which takes 0.75 bits each.
+const STEPS_PER_SPACING: f32 = 7.0;
 /// A new spacing costs most of a bit more, once. So the old one is kept until it is this far off.
 const SPACING_SLACK: f32 = 1.5;
 /// A strip that has stopped is paid its remainder, down to this share of its largest weight.

@@ -64,3 +64,21 @@ a minute. An exception or a signal still leaves at once.
 The best checkpoint is each station's own, by its own loss. One for the whole run would need stations to validate the same round, and to keep those weights
 until the mean was known. Only the curve and the notice use the mean. They ride on telemetry, so a liar can spoil a picture but not the model,
 and for that reason the notice never stops the run.
+
+## A script's own checkpoints
+
+Refusing every `load_state_dict` was the first version, and it broke each script that resumes in the usual way. Ignoring the loaded weights would be right
+for a checkpoint of this run, and a silent wrong model for pretrained weights, and the weights do not say which they are. So the optimizer's `state_dict`
+names its run, and loading that before the loop is what makes a load of the weights harmless.
+
+## The command, the wheel and `launch`
+
+Maturin builds an extension or a program, and not both. Compiling the command into the extension, behind a console script, would have put
+a Python interpreter under each of the lab's 640 processes. So a small build backend builds the real program first, and ships it as data. The wheel is 9.7 MB.
+
+`relaywood launch` has to found a run on a model that only the script can build. It runs the script once more, as far as its loop. The
+alternative, for rank 0 to found while the others wait, saves one import of torch, but cannot wait for a scheduler: the wrap has to return with a station.
+Its copies first watched for their launcher's death by sending it signal 0. That still reaches a process which nobody has waited for, so they never stopped.
+
+A plan in steps counts the slow stations' steps, since those are what the optimiser takes for the user's. The count is the leader's, from reported step
+times, and rides in the seals. The ledger could not give it, because one update holds any number of steps.

@@ -36,8 +36,8 @@ NEW_GROUP = (
 EDITED_WEIGHTS = (
     "{} was changed outside step(), and the run would throw that away. For a constraint or pruning,"
     " use torch.nn.utils.parametrize or a mask in forward(). Load pretrained weights before founding"
-    " the run, and load nothing to resume: a station does that by itself. Never step the inner"
-    " optimizer"
+    " the run. A station resumes by itself, so load nothing to resume, or the optimizer's state too."
+    " Never step the inner optimizer"
 )
 
 
@@ -77,7 +77,7 @@ class Watch:
 
     def __init__(self, model: Model) -> None:
         self._model = model
-        groups = model.groups
+        groups = self._groups = model.groups
         self.remember_settings()
         self._sizes = [len(group["params"]) for group in groups]
         given = {parameter for group in groups for parameter in group["params"]}
@@ -93,11 +93,19 @@ class Watch:
         self._turn += 1
         self._weights = [window.clone() for window in self._windows()]
 
-    def check_settings(self) -> None:
+    def check_groups(self) -> None:
         groups = self._model.groups
         if [len(group["params"]) for group in groups] != self._sizes:
             raise UnsupportedError(NEW_GROUP)
-        for group, founded in zip(groups, self._settings, strict=True):
+        if any(now is not first for now, first in zip(groups, self._groups, strict=True)):
+            raise UnsupportedError(
+                "load_state_dict was called on the inner optimizer, which the run does not use:"
+                " call it on the relaywood.Optimizer"
+            )
+
+    def check_settings(self) -> None:
+        self.check_groups()
+        for group, founded in zip(self._groups, self._settings, strict=True):
             if "initial_lr" in group and not self._model.schedule:
                 raise UnsupportedError(LATE_SCHEDULER)
             for key, value in _settings(group).items():

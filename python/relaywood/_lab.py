@@ -95,6 +95,8 @@ def _die() -> NoReturn:
 class Station:
     """Stands for a station that lives in one of the lab's processes."""
 
+    run = "the lab's"
+
     def __init__(self, lab: Connection, model: Model) -> None:
         self._lab = lab
         self._model = model
@@ -116,6 +118,9 @@ class Station:
             _score(self._lab, self._model, self._lab.start)
         if description != founded.read_text():
             raise MismatchError("this station's optimizer or scheduler is not the same as rank 0's")
+
+    def rewrite_weights(self) -> None:
+        """The lab sends all of them after each step."""
 
     def progress(self) -> float:
         """The lab does not tell its trainers, so a scheduler shows its first rate throughout."""

@@ -25,6 +25,8 @@ from ._native import Error
 class Founder:
     """Stands for the station in the copy that founds the run. That ends at the first use of it."""
 
+    run = "not founded yet"
+
     def __init__(self, save: Callable[[Path], None], folder: str, plan: Plan) -> None:
         self._save, self._folder, self._plan = save, Path(folder), plan
 
@@ -33,6 +35,7 @@ class Founder:
         sys.exit(0)
 
     step = status = receipts = validation = set_rows = is_running = progress = finish = begin
+    rewrite_weights = begin
 
     def close(self) -> None:
         pass

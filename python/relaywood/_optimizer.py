@@ -46,7 +46,7 @@ class Optimizer(torch.optim.Optimizer):
         first, *others = self._model.optimizers
         super().__init__(self._model.groups, {} if others else first.defaults)
         self._watch = Watch(self._model)
-        self._has_begun = self._is_validating = False
+        self._has_begun = self._is_resuming = self._is_validating = False
         self._station: Station | _lab.Station | _launch.Founder
         with _keeping_denormals():
             if _lab.connection:
@@ -74,6 +74,11 @@ class Optimizer(torch.optim.Optimizer):
         if closure is not None:
             with torch.enable_grad():
                 loss = closure()
+        if self._is_resuming and not self._has_begun:
+            # These gradients were taken at the checkpoint's weights.
+            self._begin()
+            self.zero_grad()
+            return loss
         self._begin()
         self._watch.check()
         gradients = [trained.parameter.grad for trained in self._model.trained]
@@ -92,14 +97,26 @@ class Optimizer(torch.optim.Optimizer):
             raise UnsupportedError(NEW_GROUP)
         super().add_param_group(param_group)
 
+    def state_dict(self) -> dict[str, Any]:
+        """The groups' settings, and the name of the run. The optimiser's state is the run's, and
+        each station keeps it in its folder."""
+        return super().state_dict() | {"relaywood": self._station.run}
+
     def load_state_dict(self, state_dict: dict[str, Any]) -> None:
-        """Takes what `state_dict()` gave, and changes nothing: the optimiser's state belongs to
-        the run, and a station resumes from its folder. A state with momentum is refused."""
+        """Takes a checkpoint of this run as a wish to resume, which a station does by itself. So
+        weights that are loaded with it, before training begins, give way to the run's newer ones.
+        Any other checkpoint is refused."""
         if state_dict["state"]:
             raise UnsupportedError(
                 "load_state_dict cannot give a run another optimizer's momentum: leave the call out."
                 " A new run builds up its own, and a station resumes from its folder by itself"
             )
+        if state_dict.get("relaywood") != self._station.run:
+            raise UnsupportedError(
+                "this checkpoint is not of this run: to start from its weights, load those into the"
+                " model before founding, and leave the optimizer's state out"
+            )
+        self._is_resuming = True
 
     @property
     def running(self) -> bool:
@@ -198,8 +215,12 @@ class Optimizer(torch.optim.Optimizer):
         """A script may make its scheduler after the wrap, so the rates are settled only here."""
         if self._has_begun:
             return
+        self._watch.check_groups()
         self._model.read_rates(self)
         self._station.begin()
+        if self._is_resuming:
+            self._station.rewrite_weights()
+            self._watch.remember_weights()
         self._has_begun = True
         if schedule := self._model.schedule:
             self._watch.remember_settings()

@@ -61,6 +61,8 @@ class Session:
     def __init__(self, folder: Path, description: str, weights: Weights) -> None:
         self._folder, self._weights = folder, weights
         self._native = _native.Station(folder, description, weights.arrays())
+        #: The digest that names the run.
+        self.run = self._native.run()
         self._pid = os.getpid()
         self._closed = False
         # A large gradient is added up on another thread, while the next one is being computed.
@@ -113,6 +115,17 @@ class Session:
         if self._left_out:
             warnings.warn("a gradient held a NaN or an infinity, and was left out", stacklevel=6)
 
+    def rewrite_weights(self) -> None:
+        """Writes all of them. A read of a large model writes only what has changed."""
+        if not self._read_final():
+            self._read_sealed()
+            self._read()
+
+    def _read_sealed(self) -> None:
+        self._await_submission()
+        self._wait("the sealed weights", lambda: self._native.read_sealed(self._weights.arrays()))
+        self._weights.flush()
+
     @contextmanager
     def validation(self, save: Callable[[Path, dict[str, str]], None]) -> Iterator[Report]:
         """Puts the sealed weights in place. `save` writes them to a file, with some notes."""
@@ -125,11 +138,7 @@ class Session:
 
         # A station that has closed, or that started after its run did, has nothing newer to read.
         if is_live := not self._closed and self._reading is not None:
-            self._await_submission()
-            self._wait(
-                "the sealed weights", lambda: self._native.read_sealed(self._weights.arrays())
-            )
-            self._weights.flush()
+            self._read_sealed()
         try:
             yield report
         finally:
@@ -196,6 +205,12 @@ class Session:
 
     def finish(self, timeout_s: float) -> None:
         self._await_submission()
+        if self.is_running() and (done := self.progress()) < 0.9:
+            log.warning(
+                "finish() was called %.0f%% through the run, so this station's data has no part in"
+                " the rest, which it now waits for. Train for as long as `running` is true",
+                100 * done,
+            )
         deadline_s = time.monotonic() + timeout_s
         self._wait("the run to close", self._read_final, timeout_s)
         self._linger(min(deadline_s, time.monotonic() + LINGER_S[1]))

@@ -7,7 +7,7 @@ import time
 import pytest
 import torch
 from torch import nn
-from torch.optim.lr_scheduler import ExponentialLR
+from torch.optim.lr_scheduler import CosineAnnealingLR, ExponentialLR
 
 import relaywood
 
@@ -43,6 +43,7 @@ HABITS = {
     "2.weight was changed": lambda model, _: model[2].weight.data.clamp_(min=0),
     "0.weight was changed": lambda model, _: model[0].weight.data[-1].fill_(9),
     "load nothing to resume": lambda model, _: model.load_state_dict(build()[0].state_dict()),
+    "on the inner optimizer": lambda _, o: o._model.optimizers[0].load_state_dict(o.state_dict()),
     "Never step the inner": step_inner,
 }
 
@@ -151,9 +152,43 @@ def test_a_station_whose_gradients_are_never_finite_says_so(start):
     step(model, optimizer)
 
 
-def test_an_optimizers_own_state_dict_loads_and_one_with_momentum_is_refused(start):
+@pytest.mark.parametrize("asks_first", [True, False])
+def test_a_scripts_own_way_of_resuming_ends_at_the_runs_newest_weights(tmp_path, asks_first):
+    def scheduled():
+        model, inner = build()
+        return model, inner, CosineAnnealingLR(inner, 100)
+
+    *founder, _scheduler = scheduled()
+    [folder] = relaywood.found_locally(*founder, tmp_path, stations=1, planned_s=600)
+    model, inner, scheduler = scheduled()
+    with relaywood.Optimizer(model, inner, folder) as optimizer:
+        step(model, optimizer)
+        scheduler.step()
+        torch.save([each.state_dict() for each in (optimizer, model, scheduler)], tmp_path / "old")
+        while optimizer.status().round < 20:
+            step(model, optimizer)
+
+    model, inner, scheduler = scheduled()
+    with relaywood.Optimizer(model, inner, folder) as optimizer:
+        old = torch.load(tmp_path / "old")
+        for each, state in zip((optimizer, model, scheduler), old, strict=True):
+            each.load_state_dict(state)
+        assert optimizer.running if asks_first else step(model, optimizer) is None
+        assert not torch.equal(model[2].weight, old[1]["2.weight"])
+        step(model, optimizer)
+        assert optimizer.status().steps == 1
+        # Once training has begun, that is a wish to go back, which one station cannot have.
+        optimizer.load_state_dict(old[0])
+        model.load_state_dict(old[1])
+        with pytest.raises(relaywood.UnsupportedError, match="changed outside step"):
+            step(model, optimizer)
+
+
+def test_only_a_state_dict_of_this_run_is_taken(start):
     [(model, optimizer)] = start(build)
     optimizer.load_state_dict(optimizer.state_dict())
+    with pytest.raises(relaywood.UnsupportedError, match="not of this run"):
+        optimizer.load_state_dict(optimizer.state_dict() | {"relaywood": "another"})
     step(model, optimizer)
     optimizer.param_groups[0]["lr"] = 1.0
     with pytest.raises(relaywood.UnsupportedError, match="lr was changed"):

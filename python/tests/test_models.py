@@ -118,6 +118,12 @@ def test_a_large_model_is_moved_in_every_fragment(start):
         assert time.monotonic() < deadline_s
         model.weight.grad = gradient.clone()
         optimizer.step()
+    # A read of a large model skips what has not been sealed again, but not after a validation.
+    with optimizer.validation():
+        model.weight.fill_(torch.nan)
+    while model.weight.isnan().any():
+        assert time.monotonic() < deadline_s
+        optimizer._station._read()
 
 
 @pytest.mark.parametrize("kind", [torch.optim.SGD, torch.optim.AdamW])

@@ -72,6 +72,11 @@ impl Station {
         self.round.lock().0
     }
 
+    /// The digest that names the run.
+    fn run(&self) -> String {
+        self.genesis.digest().to_string()
+    }
+
     fn is_large(&self) -> bool {
         self.trainer.lock().is_large()
     }

@@ -61,8 +61,6 @@ pub(crate) const MAX_LEAF_SPANS: u64 = 512;
 pub(crate) const CHECKPOINTS_IN_FLIGHT: usize = 3;
 /// A model is cut into enough fragments for each to have at most about this many parameters.
 pub(crate) const MAX_FRAGMENT_LEN: usize = 1 << 20;
-/// The parameters in the smallest large model.
-pub(crate) const LARGE_MODEL: usize = 1 << 23;
 /// A slow core codes, adds, hashes and steps this many parameters in a microsecond.
 pub(crate) const WORKED_PER_US: usize = 4;
 /// What one parameter of a sealed sum is assumed to take before any has been measured.

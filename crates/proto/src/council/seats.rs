@@ -23,7 +23,7 @@ fn size(settings: &Settings, roster: &Roster) -> usize {
         3..8 => 3,
         8..16 => 5,
         // Where links allow, seven: three members are often neighbours in the tree, and fail together.
-        16..48 if settings.layout.fragments > 1 => 5,
+        16..48 if settings.layout.is_split() => 5,
         _ => 7,
     };
     settings.council_size.map_or(default, |size| size as usize).clamp(1, relays.max(1))

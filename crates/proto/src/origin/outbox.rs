@@ -236,7 +236,7 @@ impl Outbox {
         let (len, mut total, mut as_logged) = (layout.len(fragment), None, None);
         let (mut manifest, mut tried) = (Vec::new(), 0);
         // Fragments take turns in the sequence, so each update that goes early leaves a gap in the ledger.
-        let most = if layout.fragments > 1 { MAX_WEIGHTED } else { MAX_OFFERED };
+        let most = if layout.is_split() { MAX_WEIGHTED } else { MAX_OFFERED };
         for (update, state) in ready.take(most) {
             if !chain.has_room_for(round, update.id, &manifest) {
                 continue;

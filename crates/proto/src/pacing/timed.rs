@@ -60,7 +60,7 @@ impl Policy for Timed {
         let (chain, mut due) = (follower.chain(), Vec::new());
         let Some(schedule) = place.schedule else { return due };
         // With several fragments, an update that is a moment late waits a whole sweep.
-        let spare = if chain.layout().fragments > 1 { schedule.period / 4 } else { 0 };
+        let spare = if chain.layout().is_split() { schedule.period / 4 } else { 0 };
         if let Some((round, at)) = self.flush.ring(cx, schedule, origin.lead() + spare) {
             due.extend(origin.flush(cx, follower, place, round, at).map(Due::Flush));
         }
@@ -142,7 +142,7 @@ impl Timed {
             let on_time = sent == 0 && (0..schedule.period).contains(&(cx.now - close));
             let sent_at = if on_time && self.closed_at == cx.now { close } else { cx.now };
             // A busy link merges what waits. Where links are full, stragglers must not delay the next round's sum.
-            let room = if sent > 0 && chain.layout().fragments > 1 { 1 } else { 3 };
+            let room = if sent > 0 && chain.layout().is_split() { 1 } else { 3 };
             (send && backlog < room).then_some(sent_at)
         });
     }

@@ -91,7 +91,7 @@ impl Guest {
     pub fn schedule(&self, ours: Schedule, layout: &Layout, link_mbit: f32) -> Option<Schedule> {
         // Rounds are long when links are slow, and the first parcel on an edge would then always be late.
         let mut extra = self.parcel_extras.allowance().unwrap_or(ours.period / 8);
-        if layout.fragments > 1 {
+        if layout.is_split() {
             // A parcel that misses its round waits a whole sweep, and some fragments' parcels are
             // always longer than the rest. So the allowance is for the longest, with room to spare.
             let guess = (layout.len(FragmentId(0)) as f32 * NOMINAL_BITS / link_mbit) as Micros;
@@ -103,7 +103,7 @@ impl Guest {
         let most_extra = MAX_PARCEL_MARGIN.clamp(2 * ours.period, 8 * ours.period);
         let parcel = self.ping_delays.quantile(0.5)? + extra.min(most_extra);
         // A missed round costs one commit latency. Leaving early enough for any stall would cost more, every time.
-        let rounds = if layout.fragments > 1 { 9 } else { 3 };
+        let rounds = if layout.is_split() { 9 } else { 3 };
         let most = self.ping_delays.quantile(0.25).max(self.ping_delays.lately())?
             + MAX_JITTER_MARGIN.max(rounds * ours.period);
         let delay = self.ping_delays.allowance()?.max(parcel).min(most);

@@ -3,12 +3,10 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use relaywood_optim::{Strip, change_len, deal};
+use relaywood_optim::{Profile, Strip, change_len, deal};
 use serde::{Deserialize, Serialize};
 
-use crate::config::{
-    FRAGMENT_TRANSIT_S, LARGE_MODEL, MAX_FRAGMENT_LEN, NOMINAL_BITS, WORKED_PER_US,
-};
+use crate::config::{FRAGMENT_TRANSIT_S, MAX_FRAGMENT_LEN, NOMINAL_BITS, WORKED_PER_US};
 use crate::{FragmentId, Micros, Round};
 
 /// The model's parameters are one flat list, dealt out to the fragments in strips of whole rows.
@@ -62,8 +60,9 @@ impl Layout {
     pub fn choose(shapes: &[[usize; 2]], slowest_mbit: f32) -> Layout {
         let parameters = count(shapes);
         let transit_s = parameters as f32 * NOMINAL_BITS / (slowest_mbit * 1e6);
-        let for_links =
-            ((transit_s / FRAGMENT_TRANSIT_S) as usize).clamp(1, 8).min(parameters.div_ceil(1024));
+        let for_links = ((transit_s / FRAGMENT_TRANSIT_S) as usize)
+            .clamp(1, Profile::MOST_SPLIT)
+            .min(parameters.div_ceil(1024));
         Layout::new(shapes, for_links.max(parameters.div_ceil(MAX_FRAGMENT_LEN)) as u32)
     }
 
@@ -72,9 +71,14 @@ impl Layout {
         &self.shapes
     }
 
-    /// Whether memory, and passes over the whole model, are worth saving.
+    /// Whether the model is of the [`Profile::Large`] kind.
     pub fn is_large(&self) -> bool {
-        self.parameters >= LARGE_MODEL
+        Profile::of(self.fragments as usize) == Profile::Large
+    }
+
+    /// Whether it is that or [`Profile::Split`].
+    pub fn is_split(&self) -> bool {
+        Profile::of(self.fragments as usize) >= Profile::Split
     }
 
     /// How long one round's arithmetic takes on a slow core.

@@ -34,7 +34,7 @@ pub(crate) struct Congestion {
 impl Congestion {
     pub fn new(layout: &Layout) -> Congestion {
         Congestion {
-            has_full_links: layout.fragments > 1,
+            has_full_links: layout.is_split(),
             gauge: LinkGauge::default(),
             route: Route::Tree,
             is_slow: false,

@@ -28,6 +28,8 @@ pub(crate) const CHILD_TIMEOUT: Micros = SECOND;
 pub(crate) const DEADLINE_MARGIN: Micros = 3 * MS;
 /// The most that it leaves for uneven delays, unless rounds are long.
 pub(crate) const MAX_JITTER_MARGIN: Micros = 300 * MS;
+/// The most that it leaves for a delay that comes only now and then.
+pub(crate) const MAX_RARE_DELAY: Micros = 40 * MS;
 /// The most that it leaves for a parcel being slower than a ping, within two to eight rounds. The horizon
 /// is not moved much further than that for a partly trusted station.
 pub(crate) const MAX_PARCEL_MARGIN: Micros = 2 * SECOND;

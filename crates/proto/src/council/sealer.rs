@@ -96,7 +96,7 @@ impl Sealer {
             tip: chain.clone(),
             first_round: round,
             ahead: BTreeMap::new(),
-            schedule: Schedule { round, at, period, quickening: None },
+            schedule: Schedule { round, at, period, quickening: None, slack: 0 },
             not_before: now + NEW_LEADER_WAIT,
             target_period: period,
             round_bytes: bytes(if is_coarse { COARSE_BITS } else { NOMINAL_BITS }),
@@ -401,7 +401,7 @@ impl Sealer {
         if (wanted - self.target_period).abs() > self.target_period / 12 {
             self.target_period = wanted;
         }
-        let Schedule { round, at, mut period, mut quickening } = self.schedule;
+        let Schedule { round, at, mut period, mut quickening, slack } = self.schedule;
         if self.target_period > self.schedule.shortest() {
             // Restarts and tied leaves wait out the open rounds, so many of those must not become long.
             let needed = desk.report.longest_wait * 5 / 2 + 8 * self.target_period;
@@ -425,7 +425,7 @@ impl Sealer {
         }
         // After a hiccup the old schedule, which everyone else has kept, is caught up with.
         let at = (at + period).max(now - MAX_ARREARS * period);
-        self.schedule = Schedule { round: round + 1, at, period, quickening };
+        self.schedule = Schedule { round: round + 1, at, period, quickening, slack };
     }
 }
 

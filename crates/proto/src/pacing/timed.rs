@@ -72,6 +72,8 @@ impl Policy for Timed {
             // An offer that queued would miss its round. The updates wait, and then share one vector.
             let queued = place.parent().map_or(0, |parent| cx.effects.backlog(Link::Out(parent)));
             due.extend((queued < 2 || !relay.is_childless()).then_some(Due::Offer(round)));
+        } else if let Some(round) = self.just_closed(cx.now, schedule, chain) {
+            due.push(Due::Offer(round));
         } else if cx.settings().relaying == Relaying::Prompt {
             due.push(Due::Offer(schedule.first_open(cx.now)));
         }
@@ -123,6 +125,15 @@ impl Timed {
 
     pub fn on_seal(&mut self, manifest: &[Entry]) {
         self.usual_entries = (3 * self.usual_entries + manifest.len()) / 4;
+    }
+
+    /// The last round to close, while an update that was slow to reach the disk could still be in time for it.
+    /// Where the links are full, it is not worth a parcel of its own.
+    fn just_closed(&self, now: Micros, schedule: Schedule, chain: &Chain) -> Option<Round> {
+        let round = Round(schedule.first_open(now + 1).0 - 1);
+        let grace = (schedule.slack / 2).min(schedule.period / 4);
+        let is_in_time = (now - schedule.close(round)).max(now - self.closed_at) < grace;
+        (is_in_time && round > chain.round() && !chain.layout().is_split()).then_some(round)
     }
 
     fn send_inward(&self, cx: &mut Context, chain: &Chain, relay: &mut Relay, place: Place) {

@@ -11,7 +11,7 @@ use crate::telemetry::Subscription;
 use crate::timers::recent::Recent;
 use crate::timers::{
     CHILD_TIMEOUT, DEADLINE_MARGIN, IDLE_LINK_TIMEOUT, LONGEST_REPLAY, MAX_JITTER_MARGIN,
-    MAX_PARCEL_MARGIN, NEEDY_FOR, PING_INTERVAL, SEALS_ONLY_FOR,
+    MAX_PARCEL_MARGIN, MAX_PERIOD, MAX_RARE_DELAY, NEEDY_FOR, PING_INTERVAL, SEALS_ONLY_FOR,
 };
 use crate::{
     Chain, EdgeId, FragmentId, Layout, Link, MS, Message, Micros, Packed, Remainder, Report, Round,
@@ -28,6 +28,8 @@ pub(crate) struct Guest {
     ping_delays: Recent,
     /// How much longer than a ping a parcel takes.
     parcel_extras: Recent,
+    /// The most of that lately. It wears off over a few hundred parcels.
+    worst_extra: Micros,
     pub child: Option<Child>,
 }
 
@@ -83,7 +85,10 @@ impl Guest {
             // After a clock jump the pings are as late as the parcels, and the median is slow to say so.
             let jumped = self.ping_delays.latest().filter(|delay| *delay > median + SECOND / 2);
             let usual = jumped.unwrap_or(median);
-            self.parcel_extras.push(now, now - sent_at - usual);
+            let extra = now - sent_at - usual;
+            self.parcel_extras.push(now, extra);
+            self.worst_extra =
+                (self.worst_extra - self.worst_extra / 256).max(extra.min(MAX_RARE_DELAY));
         }
     }
 
@@ -107,7 +112,13 @@ impl Guest {
         let most = self.ping_delays.quantile(0.25).max(self.ping_delays.lately())?
             + MAX_JITTER_MARGIN.max(rounds * ours.period);
         let delay = self.ping_delays.allowance()?.max(parcel).min(most);
-        Some(Schedule { at: ours.at - delay - DEADLINE_MARGIN - layout.busy_time(), ..ours })
+        // A rarer delay, such as a step that refreshes the preconditioner, need not be allowed for at each hop.
+        // A late parcel is passed on at once, so all the margins on its way count.
+        let delay = delay.max(self.ping_delays.quantile(0.5)? + self.worst_extra - ours.slack);
+        let usual = self.ping_delays.quantile(0.5)? + self.parcel_extras.quantile(0.5).unwrap_or(0);
+        let ahead = delay + DEADLINE_MARGIN + layout.busy_time();
+        let slack = (ours.slack + ahead - usual).clamp(0, MAX_PERIOD);
+        Some(Schedule { at: ours.at - ahead, slack, ..ours })
     }
 }
 
@@ -408,7 +419,7 @@ mod tests {
 
     /// How long before our own deadline the guest is told to send.
     fn head_start(guest: &Guest, period: Micros) -> Micros {
-        let ours = Schedule { round: Round(1), at: 0, period, quickening: None };
+        let ours = Schedule { round: Round(1), at: 0, period, quickening: None, slack: 0 };
         -guest.schedule(ours, &Layout::new(&[[8, 1]], 1), 100.0).unwrap().at
     }
 
@@ -416,6 +427,18 @@ mod tests {
     fn a_deadline_allows_for_a_parcel_being_slower_than_a_ping() {
         let early = head_start(&guest(&[(100, (10 * MS, 50 * MS))]), PERIOD);
         assert!((50 * MS..70 * MS).contains(&early), "{early}");
+    }
+
+    #[test]
+    fn a_rare_delay_is_allowed_for_once_on_the_way_to_the_leader() {
+        let (usual, late) = ((10 * MS, 10 * MS), (10 * MS, 30 * MS));
+        let guest = guest(&[(50, usual), (1, late), (10, usual)]);
+        let below = |ours| guest.schedule(ours, &Layout::new(&[[8, 1]], 1), 100.0).unwrap();
+        let leaders =
+            Schedule { round: Round(1), at: 0, period: PERIOD, quickening: None, slack: 0 };
+        let (first, second) = (below(leaders), below(below(leaders)));
+        assert!((-35 * MS..=-30 * MS).contains(&first.at), "{first:?}");
+        assert_eq!(first.at - second.at, 10 * MS + DEADLINE_MARGIN);
     }
 
     /// A guest that aimed beyond the horizon would send no parcel that could correct the figure.

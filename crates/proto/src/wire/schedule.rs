@@ -22,6 +22,9 @@ pub struct Schedule {
     /// A shorter period for the rounds after some later one. It is announced because offers are sent
     /// ahead of time, and would miss a round that closed sooner than they expected.
     pub quickening: Option<(Round, Micros)>,
+    /// How late a parcel can leave and still be sealed, if its way is as quick as usual. It is the sum
+    /// of the margins in the deadlines from here to the leader.
+    pub slack: Micros,
 }
 
 impl Schedule {
@@ -29,7 +32,7 @@ impl Schedule {
     fn quickened(&self) -> Option<Schedule> {
         let (round, period) = self.quickening?;
         let at = Schedule { quickening: None, ..*self }.close(round);
-        Some(Schedule { round, at, period, quickening: None })
+        Some(Schedule { round, at, period, quickening: None, ..*self })
     }
 
     /// When `round` closes.
@@ -59,6 +62,7 @@ impl Schedule {
         let rounds = [self.round, self.quickening.map_or(self.round, |(round, _)| round)];
         (MS..=self.period).contains(&self.shortest())
             && self.period <= MAX_PERIOD
+            && (0..=MAX_PERIOD).contains(&self.slack)
             && rounds.iter().all(|round| round.0 < 1 << 56)
     }
 }
@@ -69,7 +73,8 @@ mod tests {
 
     #[test]
     fn a_round_is_open_until_the_moment_it_closes() {
-        let schedule = Schedule { round: Round(10), at: 5_000, period: 1_000, quickening: None };
+        let schedule =
+            Schedule { round: Round(10), at: 5_000, period: 1_000, quickening: None, slack: 0 };
         assert_eq!(schedule.close(Round(8)), 3_000);
         let open = [2_999, 3_000, 3_001, 7_500].map(|time| schedule.first_open(time).0);
         assert_eq!(open, [8, 8, 9, 13]);
@@ -78,7 +83,8 @@ mod tests {
     #[test]
     fn a_quickening_leaves_the_rounds_before_it_as_they_were() {
         let quickening = Some((Round(12), 100));
-        let schedule = Schedule { round: Round(10), at: 5_000, period: 1_000, quickening };
+        let schedule =
+            Schedule { round: Round(10), at: 5_000, period: 1_000, quickening, slack: 0 };
         assert_eq!([11, 12, 14].map(|round| schedule.close(Round(round))), [6_000, 7_000, 7_200]);
         assert_eq!([6_500, 7_001].map(|time| schedule.first_open(time).0), [12, 13]);
     }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 /// It changes whenever two builds could no longer understand each other.
-const VERSION: u32 = 5;
+const VERSION: u32 = 6;
 /// The most that a caller can make a station buffer before it has been admitted.
 pub const MAX_GREETING_LEN: usize = 1 << 10;
 

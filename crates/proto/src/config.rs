@@ -148,6 +148,10 @@ pub(crate) const MAX_ARREARS: Micros = 8;
 pub(crate) const TIMED_SEALS: usize = 4;
 /// Pings that spend this share of a round in queues show that it is as short as the relays can bear.
 pub(crate) const QUEUEING_SHARE: f32 = 1.0 / 3.0;
+/// A node that is busy for more than this share of the time is short of processor time.
+pub(crate) const FULL_PROCESSOR: f32 = 0.9;
+/// A member that is busy for less than this share would have time enough to lead.
+pub(crate) const EASY_PROCESSOR: f32 = 0.2;
 /// A station leaves its parent when this many offers in a row have missed their rounds.
 pub(crate) const MISSED_OFFERS: u32 = 4;
 /// The one-way delay that the plan assumes within a region. Only its rough size matters.
@@ -239,8 +243,6 @@ pub(crate) const ALARM_ROUNDS: u64 = 1024;
 
 // Telemetry.
 
-/// A node that is busy for more than this share of the time is short of processor time.
-pub(crate) const FULL_PROCESSOR: f32 = 0.9;
 /// The most points in the curve of the loss.
 pub(crate) const CURVE_POINTS: usize = 128;
 /// The share of the leader's link that everyone's notes may take.

@@ -126,9 +126,9 @@ impl Node {
         self.consensus.handle_synced(&self.cx, ticket);
     }
 
-    /// For what share of the last few seconds the node's thread has been at work. Only its status uses this.
+    /// For what share of the last few seconds the node's thread has been at work.
     pub fn handle_busy_share(&mut self, share: f32) {
-        self.telemetry.busy_share = share;
+        self.tree.busy_share = share;
     }
 
     /// Saves the metadata and the fragments now, rather than when they are next due.
@@ -526,9 +526,9 @@ impl Node {
 
     fn advance_tree(&mut self) {
         let place = self.place();
-        let Node { cx, follower, relay, tree, .. } = self;
+        let Node { cx, follower, relay, consensus, tree, .. } = self;
         let load = relay.review_load(cx, place);
-        tree.review_link(cx, place, load);
+        tree.review_link(cx, place, load, consensus.seat());
         if !tree.is_serving(cx, follower) {
             relay.release_children(cx);
         }
@@ -747,7 +747,7 @@ impl Node {
     pub fn status(&self) -> Status {
         let Node { cx, follower, origin, relay, consensus, table, tree, .. } = self;
         let reach = table.present(cx.now).count() as u32;
-        let bottleneck = self.telemetry.bottleneck(cx, origin, tree, self.place());
+        let bottleneck = Telemetry::bottleneck(cx, origin, tree, self.place());
         Status {
             reach,
             bottleneck,

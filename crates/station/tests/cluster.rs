@@ -4,11 +4,13 @@ use std::collections::BTreeSet;
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use relaywood_optim::Rate;
 use relaywood_proto::{
-    self as proto, Flip, FragmentId, Genesis, Halt, Roster, Settings, StationId, Trust, UpdateId,
+    self as proto, Bottleneck, Flip, FragmentId, Genesis, Halt, Roster, Settings, StationId, Trust,
+    UpdateId,
 };
 use relaywood_station::monitor::Monitoring;
 use relaywood_station::record::{Fact, Reader};
@@ -301,4 +303,21 @@ fn the_health_check_fails_while_rounds_are_sealed_and_none_becomes_stable() {
     wait_for("the alarm", || says("no round has become stable"));
     let _other = run.start((leader + 1) % 3);
     wait_for("good health", || says(" 200 "));
+}
+
+#[test]
+fn a_leader_that_is_short_of_processor_time_says_so_and_makes_way() {
+    let (run, is_slow) = (Run::found(3), Arc::new(AtomicBool::new(false)));
+    let (mut config, switch) = (run.config(0), is_slow.clone());
+    config.observer = Some(Box::new(move |event| {
+        if switch.load(Ordering::Relaxed) && matches!(event, proto::Event::Applied { .. }) {
+            std::thread::sleep(Duration::from_millis(110));
+        }
+    }));
+    let stations = [Station::start(config).unwrap(), run.start(1), run.start(2)];
+    train(&stations, 3);
+    is_slow.store(true, Ordering::Relaxed);
+    let status = |station: usize| stations[station].status().unwrap().node;
+    wait_for("its status", || status(0).bottleneck.filter(|part| *part == Bottleneck::Processor));
+    wait_for("another leader", || (status(1).leading || status(2).leading).then_some(()));
 }

@@ -6,6 +6,7 @@ use rand::Rng;
 use super::keeper::Keeper;
 use super::leader::{Briefing, Leader};
 use super::{Circumstances, Council, Outsider, Progress, Promise, Testimony, founding_log};
+use crate::config::MAX_ARREARS;
 use crate::council::sealer::Sealer;
 use crate::council::table::Summary;
 use crate::io::context::Context;
@@ -391,9 +392,10 @@ impl Consensus {
             && !self.seat().is_some_and(Council::must_hold_back)
     }
 
-    /// Puts off the next round.
+    /// Puts off the next round. If that is because entries queue, making up for it would only queue more.
     pub fn postpone(&mut self, until: Micros) {
-        self.sealer_mut().into_iter().for_each(|sealer| sealer.postpone(until));
+        let arrears = if self.seat().is_some_and(Council::is_overrun) { 0 } else { MAX_ARREARS };
+        self.sealer_mut().into_iter().for_each(|sealer| sealer.postpone(until, arrears));
     }
 
     /// Proposes the next round, with what the relay holds for it.

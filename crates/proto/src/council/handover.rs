@@ -97,6 +97,11 @@ impl Council {
         pace.probation == 0 && pace.overrun.is_some_and(|by| !patient || is_hopeless(by))
     }
 
+    /// Whether this member leads because its predecessor resigned, and has yet to show that it does better.
+    pub fn is_on_probation(&self) -> bool {
+        self.office.as_ref().is_some_and(|office| office.pace.probation > 0)
+    }
+
     /// The length of round that this leader's link has lately been too slow for. It matters only to a leader
     /// that has stayed on, because no other would do better.
     pub fn measured_need(&self) -> Micros {
@@ -105,9 +110,12 @@ impl Council {
 
     /// Whether this leader must propose no seal now: it is about to resign, or one more would only queue.
     pub fn must_hold_back(&self) -> bool {
-        let holds_back =
-            |office: &Office| office.winding_up_since.is_some() || office.pace.overrun.is_some();
-        self.office.as_ref().is_some_and(holds_back)
+        self.is_overrun()
+            || self.office.as_ref().is_some_and(|office| office.winding_up_since.is_some())
+    }
+
+    pub(super) fn is_overrun(&self) -> bool {
+        self.office.as_ref().is_some_and(|office| office.pace.overrun.is_some())
     }
 
     /// Whether this member's disk rules it out as the leader from now on.

@@ -22,8 +22,6 @@ pub(crate) trait TreePolicy {
     fn planned_need(&self, roster: &Roster, widths: Widths) -> Micros;
     /// The speed that the leader's link is taken to have.
     fn leader_mbit(&self) -> f32;
-    /// The length of round that counts as needed, given the stations' own `needs`.
-    fn measured_need(&self, now: Micros, needs: &[Micros]) -> Micros;
     /// The demotions and changes of sponsor for the seal after `tip`.
     fn amendments(
         &mut self,
@@ -153,7 +151,7 @@ impl Leader {
             report,
             summary,
             planned_need: tree.planned_need(chain.roster(), widths),
-            measured_need: tree.measured_need(cx.now, &summary.needs).max(our_need),
+            measured_need: summary.need.max(our_need),
             term: self.term,
             stable: stable_round(chain, table, &quorum, self.term, sealer.first_round),
         };

@@ -131,10 +131,10 @@ impl Sealer {
         self.schedule.at = now + self.schedule.period;
     }
 
-    /// Puts off the next round.
-    pub fn postpone(&mut self, until: Micros) {
+    /// Puts off the next round. So many rounds of `arrears` are then made up for.
+    pub fn postpone(&mut self, until: Micros, arrears: Micros) {
         self.not_before = until;
-        self.schedule.at = self.schedule.at.max(until - MAX_ARREARS * self.schedule.period);
+        self.schedule.at = self.schedule.at.max(until - arrears * self.schedule.period);
     }
 
     /// Whether the training time that was planned has passed.

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use relaywood_optim::{Sample, Survey};
 use serde::{Deserialize, Serialize};
 
-use super::Consensus;
+use super::{Consensus, period};
 use crate::config::{GAP_BLEND, ROWS_LINK_SHARE};
 use crate::io::context::Context;
 use crate::origin::Origin;
@@ -93,8 +93,8 @@ pub(crate) struct Summary {
     pub reach: u32,
     /// Their samples.
     pub survey: Survey,
-    /// The [`Row::need`] of each trusted one.
-    pub needs: Vec<Micros>,
+    /// The [`Row::need`] that many of the trusted ones share.
+    pub need: Micros,
 }
 
 /// The rows of this station and of those that are, or have been, in its branch.
@@ -224,7 +224,11 @@ impl Table {
             true => Survey::from_iter(others.iter().copied()),
             false => Survey::new(&trusted, &others).with_gaps(steps.into_iter()),
         };
-        Summary { reach: (trusted.len() + others.len()) as u32, survey, needs }
+        Summary {
+            reach: (trusted.len() + others.len()) as u32,
+            survey,
+            need: period::shared_need(needs),
+        }
     }
 
     /// The stations that are not known to have drained.

@@ -28,8 +28,7 @@ pub use self::notes::{
 };
 pub use self::status::Status;
 use crate::config::{
-    FULL_PROCESSOR, MAX_SUMMARIES, SCARCE_MBIT, TELEMETRY_BURST_SHARE, TELEMETRY_SHARE,
-    TELEMETRY_TRICKLE_SHARE,
+    MAX_SUMMARIES, SCARCE_MBIT, TELEMETRY_BURST_SHARE, TELEMETRY_SHARE, TELEMETRY_TRICKLE_SHARE,
 };
 use crate::io::context::{Context, Place};
 use crate::origin::Origin;
@@ -123,8 +122,6 @@ pub(crate) struct Telemetry {
     pub validation_loss: Option<f32>,
     /// Whether the curve reaches back before this station's start, as far as anyone's does.
     has_earlier_curve: bool,
-    /// The share of the time for which the node has lately been at work.
-    pub busy_share: f32,
 }
 
 fn link_mbit_to(cx: &Context, chain: &Chain, peer: StationId) -> f32 {
@@ -165,7 +162,7 @@ impl Telemetry {
         let period = period(chain.metadata());
         (self.period, self.next_note_at) = (period, cx.now + period);
         let mut metrics = self.measure(cx, chain, origin, place);
-        metrics.bottleneck = self.bottleneck(cx, origin, tree, place);
+        metrics.bottleneck = Telemetry::bottleneck(cx, origin, tree, place);
         metrics.condition =
             self.monitor(cx, follower, tree).own_condition(&metrics, origin.pace(cx, place));
         self.keep_own(cx.now, cx.me, Note::StationMetrics(metrics));
@@ -182,13 +179,12 @@ impl Telemetry {
 
     /// What part of this station cannot keep up. A busy processor makes the other two seem slow as well.
     pub fn bottleneck(
-        &self,
         cx: &Context,
         origin: &Origin,
         tree: &Tree,
         place: Place,
     ) -> Option<Bottleneck> {
-        if self.busy_share > FULL_PROCESSOR {
+        if tree.is_busy() {
             Some(Bottleneck::Processor)
         } else if origin.logging_time(cx.now) > SLOW_DISK + origin.pace(cx, place).sweep {
             Some(Bottleneck::Disk)

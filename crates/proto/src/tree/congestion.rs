@@ -90,7 +90,7 @@ impl Congestion {
         self.carrying_on.start(now);
     }
 
-    pub fn is_carrying_on(&self, now: Micros) -> bool {
+    fn is_carrying_on(&self, now: Micros) -> bool {
         self.carrying_on.is_waiting(now)
     }
 

@@ -16,9 +16,9 @@ use self::links::Links;
 use self::misses::Misses;
 use self::rebalancer::Rebalancer;
 use self::uplink::{Move, Situation, Uplink};
-use crate::config::{MAX_DEPTH, QUEUEING_SHARE};
+use crate::config::{EASY_PROCESSOR, FULL_PROCESSOR, MAX_DEPTH, QUEUEING_SHARE};
 use crate::council::widths::Widths;
-use crate::council::{Council, Members, TreePolicy, period};
+use crate::council::{Council, Members, TreePolicy};
 use crate::guard::Guard;
 use crate::io::context::{Context, Place};
 use crate::origin::Origin;
@@ -41,6 +41,8 @@ pub(crate) struct Tree {
     rebalancer: Rebalancer,
     /// Whether this station leads the council, and so needs no parent.
     is_root: bool,
+    /// The share of the time for which the node has lately been at work.
+    pub busy_share: f32,
 }
 
 /// What a change of parent means for the other roles.
@@ -58,15 +60,6 @@ impl TreePolicy for Tree {
 
     fn leader_mbit(&self) -> f32 {
         self.plan.leader_mbit()
-    }
-
-    /// If most of the council have found their links too slow, no other leader would do better. Few stations
-    /// can then tell how bad it is, so the worst counts.
-    fn measured_need(&self, now: Micros, needs: &[Micros]) -> Micros {
-        match self.congestion.is_carrying_on(now) {
-            true => needs.iter().copied().max().unwrap_or(0),
-            false => period::shared_need(needs.to_vec()),
-        }
     }
 
     fn amendments(
@@ -91,6 +84,7 @@ impl Tree {
             misses: Misses::default(),
             rebalancer: Rebalancer::default(),
             is_root: false,
+            busy_share: 0.0,
             plan,
         }
     }
@@ -301,6 +295,7 @@ impl Tree {
             term: follower.chain().term(),
             serving: self.is_serving(cx, follower),
             congested: self.congestion.is_congested(cx.now) && !self.is_root,
+            at_ease: self.busy_share < EASY_PROCESSOR,
             path,
             rooted,
             schedule: place.schedule,
@@ -333,7 +328,14 @@ impl Tree {
         self.uplink.donors.clear();
         let (council, roster, now) = (seat?, chain.roster(), cx.now);
         self.uplink.donors.extend(council.donors());
-        if council.has_lost_pace(self.congestion.has_full_links) && place.is_timed {
+        // A member that is busy while most others are idle has a slow processor, and not a heavy task.
+        let is_at_ease =
+            |id: &&StationId| self.links.answer(**id).is_some_and(|a| a.heartbeat.at_ease);
+        let council_ids = &chain.metadata().council;
+        let is_outclassed = self.is_busy()
+            && 2 * council_ids.iter().filter(is_at_ease).count() >= council_ids.len();
+        let has_lost_pace = council.has_lost_pace(self.congestion.has_full_links);
+        if (has_lost_pace || is_outclassed) && place.is_timed {
             self.congestion.back_off(now);
         }
         let mut seats = chain.metadata().council.clone();
@@ -405,13 +407,15 @@ impl Tree {
         }
     }
 
-    pub fn review_link(&mut self, cx: &Context, place: Place, load: Load) {
+    pub fn review_link(&mut self, cx: &Context, place: Place, load: Load, seat: Option<&Council>) {
         if place.is_timed {
             let is_sending = place.parent().is_some_and(|id| cx.effects.backlog(Link::Out(id)) > 0);
             self.congestion.note_sending(cx.now, is_sending);
             let answer = place.parent().and_then(|parent| self.links.answer(parent));
             let is_parent_slow = answer.is_some_and(|answer| answer.heartbeat.congested);
-            self.congestion.review(cx.now, place, load.is_choked, is_parent_slow);
+            // If the last leader's link was too slow and so is ours, another election would hardly help.
+            let is_choked = load.is_choked && !seat.is_some_and(Council::is_on_probation);
+            self.congestion.review(cx.now, place, is_choked, is_parent_slow);
         }
     }
 
@@ -420,6 +424,11 @@ impl Tree {
         self.congestion.is_slow()
             || self.congestion.is_slow_inward(cx.now, place.period())
             || self.congestion.is_backing_off(cx.now)
+    }
+
+    /// Whether this station's processor has no time to spare.
+    pub fn is_busy(&self) -> bool {
+        self.busy_share > FULL_PROCESSOR
     }
 
     /// The shortest round that this station could keep up with, or zero if it has no parent. Pings that

@@ -214,6 +214,8 @@ pub struct Heartbeat {
     pub serving: bool,
     /// Whether its link seems too slow for relaying.
     pub congested: bool,
+    /// Whether its processor has most of its time to spare.
+    pub at_ease: bool,
     /// Its ancestors and then itself, from as near the centre as it knows.
     pub path: Vec<StationId>,
     /// Whether the path starts at the leader.

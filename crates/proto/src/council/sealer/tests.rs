@@ -62,7 +62,7 @@ impl Leader {
             replica: &self.replica,
             keeper: &self.keeper,
             report: &Report::default(),
-            summary: &Summary { reach: 1, survey: Survey::default(), needs: Vec::new() },
+            summary: &Summary { reach: 1, survey: Survey::default(), need: 0 },
             planned_need: 0,
             measured_need: 0,
             term: 2,

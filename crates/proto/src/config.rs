@@ -133,6 +133,8 @@ pub(crate) const MAX_WINDOW: u64 = 128;
 pub(crate) const MAX_OPENED: u64 = 6;
 /// The share of the busiest link that a round's vectors may take. The rest is for bursts and for catching up.
 pub(crate) const LINK_SHARE: f32 = 0.75;
+/// The share of the leader's time that a round's work may take.
+pub(crate) const PROCESSOR_SHARE: f32 = 0.85;
 /// A link that needs more than this share of a round is failing to keep up.
 pub(crate) const FULL_LINK: f32 = 0.9;
 /// Rounds shorter than this share of the commit latency would add traffic, and hardly shorten it.
@@ -148,10 +150,6 @@ pub(crate) const MAX_ARREARS: Micros = 8;
 pub(crate) const TIMED_SEALS: usize = 4;
 /// Pings that spend this share of a round in queues show that it is as short as the relays can bear.
 pub(crate) const QUEUEING_SHARE: f32 = 1.0 / 3.0;
-/// A node that is busy for more than this share of the time is short of processor time.
-pub(crate) const FULL_PROCESSOR: f32 = 0.9;
-/// A member that is busy for less than this share would have time enough to lead.
-pub(crate) const EASY_PROCESSOR: f32 = 0.2;
 /// A station leaves its parent when this many offers in a row have missed their rounds.
 pub(crate) const MISSED_OFFERS: u32 = 4;
 /// The one-way delay that the plan assumes within a region. Only its rough size matters.

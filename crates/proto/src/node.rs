@@ -127,8 +127,9 @@ impl Node {
     }
 
     /// For what share of the last few seconds the node's thread has been at work.
-    pub fn handle_busy_share(&mut self, share: f32) {
-        self.tree.busy_share = share;
+    pub fn handle_busy_share(&mut self, now: Micros, share: f32) {
+        let (round, period) = (self.chain().round(), self.place().period());
+        self.tree.processor.note(now, share, round, period);
     }
 
     /// Saves the metadata and the fragments now, rather than when they are next due.

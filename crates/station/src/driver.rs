@@ -26,7 +26,7 @@ const MAX_INPUTS: usize = 64;
 /// The node gets the trainer's measurements no more often than this, however fast it steps.
 const SAMPLE_EVERY: Micros = 100 * MS;
 /// The time over which the share that the node spends at work is measured.
-const BUSY_WINDOW: Micros = 3 * SECOND;
+const BUSY_WINDOW: Micros = 2 * SECOND;
 
 /// Owns everything that runs on the station's thread.
 pub struct Driver {
@@ -135,7 +135,7 @@ impl Driver {
         let mut node = shared.node.lock();
         let (now, (since, busy)) = (shared.now(), self.busy);
         if now - since >= BUSY_WINDOW {
-            node.handle_busy_share(busy as f32 / (now - since) as f32);
+            node.handle_busy_share(now, busy as f32 / (now - since) as f32);
             self.busy = (now, 0);
         }
         let began = now;

@@ -22,6 +22,8 @@ pub(crate) trait TreePolicy {
     fn planned_need(&self, roster: &Roster, widths: Widths) -> Micros;
     /// The speed that the leader's link is taken to have.
     fn leader_mbit(&self) -> f32;
+    /// The processor time that a round has lately taken here.
+    fn worked(&self) -> Micros;
     /// The demotions and changes of sponsor for the seal after `tip`.
     fn amendments(
         &mut self,
@@ -152,6 +154,7 @@ impl Leader {
             summary,
             planned_need: tree.planned_need(chain.roster(), widths),
             measured_need: summary.need.max(our_need),
+            worked: tree.worked(),
             term: self.term,
             stable: stable_round(chain, table, &quorum, self.term, sealer.first_round),
         };

@@ -1,11 +1,13 @@
 //! The length of a round, as a pure function of what the leader knows.
 //!
-//! A round is as long as the greatest of four needs. No one station's measurements decide any of them: a
-//! station that cannot keep up falls behind alone.
+//! A round is as long as the greatest of four needs. A station that cannot keep up has no say in them, and
+//! falls behind alone. A leader that cannot, where another member could, gives up the lead.
 
 use relaywood_optim::{Recipe, Survey, tune};
 
-use crate::config::{FULL_LINK, LINK_SHARE, MAX_STRETCH, ROUNDS_PER_COMMIT_LATENCY};
+use crate::config::{
+    FULL_LINK, LINK_SHARE, MAX_STRETCH, PROCESSOR_SHARE, ROUNDS_PER_COMMIT_LATENCY,
+};
 use crate::timers::{MAX_PERIOD, MIN_PERIOD};
 use crate::wire::ids::micros;
 use crate::{MS, Micros, Settings};
@@ -19,6 +21,8 @@ pub(crate) struct Needs<'a> {
     pub reach: u32,
     /// The time for which a round's vectors fill the busiest link of the plan, at the roster's speeds.
     pub planned: Micros,
+    /// The processor time that a round has lately taken on the leader.
+    pub worked: Micros,
     /// The length of round that many stations have measured their links and processors to need.
     pub measured: Micros,
     /// The length of a round at present.
@@ -50,8 +54,9 @@ pub(crate) fn choose(settings: &Settings, needs: Needs) -> (Micros, Limit) {
     let for_learning = for_learning(settings, needs).min(needs.present * 3 / 2).max(MIN_PERIOD);
     // On the coarse stream only the council takes the optimiser's step, and it has threads to spare for that.
     let for_arithmetic = settings.layout.work_time() / if settings.is_coarse() { 6 } else { 2 };
+    let for_leader = (needs.worked as f32 / PROCESSOR_SHARE) as Micros;
     let mut chosen = (for_learning, Limit::Learning)
-        .max((for_arithmetic, Limit::Arithmetic))
+        .max((for_arithmetic.max(for_leader), Limit::Arithmetic))
         .max((with_room(needs.planned), Limit::Link));
     if needs.measured as f32 > FULL_LINK * chosen.0 as f32 {
         let most = chosen.0.saturating_mul(MAX_STRETCH);
@@ -102,7 +107,8 @@ mod tests {
         let sample = |&commit_latency_s| Sample { commit_latency_s, ..Sample::default() };
         let survey = &Survey::from_iter(latencies_s.iter().map(sample));
         let (reach, mut settings) = (latencies_s.len() as u32, genesis().settings);
-        let mut needs = Needs { survey, reach, planned: 0, measured: 0, present: 100 * SECOND };
+        let mut needs =
+            Needs { survey, reach, planned: 0, worked: 0, measured: 0, present: 100 * SECOND };
         change(&mut settings, &mut needs);
         let (period, limit) = choose(&settings, needs);
         ((period + MS / 2) / MS, limit)
@@ -111,10 +117,11 @@ mod tests {
     #[test]
     fn a_round_is_as_long_as_the_greatest_need() {
         type Case = (fn(&mut Settings, &mut Needs), Micros, Limit);
-        let cases: [Case; 8] = [
+        let cases: [Case; 9] = [
             (|_, _| {}, 100, Limit::Learning),
             (|_, needs| needs.present = 20 * MS, 30, Limit::Learning),
             (|run, _| run.layout = Layout::choose(&[[2048, 2048]], 1e4), 131, Limit::Arithmetic),
+            (|_, needs| needs.worked = 170 * MS, 200, Limit::Arithmetic),
             (|_, needs| needs.planned = 300 * MS, 400, Limit::Link),
             (|_, needs| needs.measured = 85 * MS, 100, Limit::Learning),
             (|_, needs| needs.measured = 150 * MS, 200, Limit::Overload),

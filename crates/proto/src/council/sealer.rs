@@ -42,6 +42,7 @@ pub(crate) struct Desk<'a> {
     pub summary: &'a Summary,
     pub planned_need: Micros,
     pub measured_need: Micros,
+    pub worked: Micros,
     pub term: u64,
     pub stable: Round,
 }
@@ -394,6 +395,7 @@ impl Sealer {
             survey: &desk.summary.survey,
             reach: desk.summary.reach,
             planned: desk.planned_need,
+            worked: desk.worked,
             measured: desk.measured_need,
             present: self.schedule.period,
         };
@@ -413,7 +415,9 @@ impl Sealer {
         }
         if self.target_period < period {
             // The window's spare rounds are far more notice than is needed when rounds are long.
-            let notice = desk.report.longest_wait * 5 / 4 + SECOND;
+            // Nor is it given to a station that has fallen far behind the rest.
+            let usual_wait = micros(desk.summary.survey.commit_latency_s(0.5));
+            let notice = desk.report.longest_wait.min(4 * usual_wait) * 5 / 4 + SECOND;
             let rounds = self.window(desk.report).min(1 + (notice / period) as u64);
             let offered_up_to = self.tip.horizon().min(round + rounds);
             // One that was announced while delays were long is brought forward when they fall.

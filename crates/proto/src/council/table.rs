@@ -48,8 +48,8 @@ pub struct Row {
     pub drained: bool,
     /// Its step time, commit latency, norm and loss.
     pub sample: Sample,
-    /// The shortest round that its link and its processor could keep up with, in microseconds. The
-    /// leader has no such figure, and gives zero.
+    /// The shortest round that its link and its processor could keep up with, in microseconds. Zero means
+    /// that it cannot tell.
     pub need: u32,
 }
 

@@ -184,7 +184,7 @@ impl Telemetry {
         tree: &Tree,
         place: Place,
     ) -> Option<Bottleneck> {
-        if tree.is_busy() {
+        if tree.processor.is_full() {
             Some(Bottleneck::Processor)
         } else if origin.logging_time(cx.now) > SLOW_DISK + origin.pace(cx, place).sweep {
             Some(Bottleneck::Disk)

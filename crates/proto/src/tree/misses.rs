@@ -7,7 +7,7 @@ use crate::{Micros, StationId};
 
 #[derive(Default)]
 pub(super) struct Misses {
-    /// The offers in a row that have missed their rounds, when the first did, and our depth since.
+    /// The offers in a row that have missed their rounds, until when that is borne, and our least depth since.
     run: Option<(u32, Micros, usize)>,
     /// The parent that we left for those misses, until an offer through another shows who was to blame.
     suspect: Option<StationId>,
@@ -23,11 +23,12 @@ impl Misses {
         commit_latency_s: f32,
     ) -> Option<StationId> {
         // An ancestor that moves shortens our path, and its cure takes a commit latency to reach us.
-        let (count, since, deepest) = self.run.unwrap_or((0, now, 0));
-        let hops = hops.max(deepest);
-        self.run = Some((count + 1, since, hops));
-        let patience = MISSING_PER_HOP * hops as Micros + micros(2.0 * commit_latency_s);
-        let suspect = parent.filter(|_| count >= MISSED_OFFERS && now - since > patience);
+        let cure = micros(2.0 * commit_latency_s);
+        let first = (0, now + MISSING_PER_HOP * hops as Micros + cure, hops);
+        let (count, until, hops_before) = self.run.unwrap_or(first);
+        let until = if hops < hops_before { until.max(now + cure) } else { until };
+        self.run = Some((count + 1, until, hops.min(hops_before)));
+        let suspect = parent.filter(|_| count >= MISSED_OFFERS && now > until);
         self.suspect = suspect.or(self.suspect);
         suspect
     }

@@ -8,15 +8,17 @@ pub(crate) mod link_gauge;
 pub(crate) mod links;
 mod misses;
 pub(crate) mod plan;
+mod processor;
 mod rebalancer;
 pub(crate) mod uplink;
 
 use self::congestion::Congestion;
 use self::links::Links;
 use self::misses::Misses;
+use self::processor::Processor;
 use self::rebalancer::Rebalancer;
 use self::uplink::{Move, Situation, Uplink};
-use crate::config::{EASY_PROCESSOR, FULL_PROCESSOR, MAX_DEPTH, QUEUEING_SHARE};
+use crate::config::{MAX_DEPTH, QUEUEING_SHARE};
 use crate::council::widths::Widths;
 use crate::council::{Council, Members, TreePolicy};
 use crate::guard::Guard;
@@ -41,8 +43,7 @@ pub(crate) struct Tree {
     rebalancer: Rebalancer,
     /// Whether this station leads the council, and so needs no parent.
     is_root: bool,
-    /// The share of the time for which the node has lately been at work.
-    pub busy_share: f32,
+    pub processor: Processor,
 }
 
 /// What a change of parent means for the other roles.
@@ -60,6 +61,10 @@ impl TreePolicy for Tree {
 
     fn leader_mbit(&self) -> f32 {
         self.plan.leader_mbit()
+    }
+
+    fn worked(&self) -> Micros {
+        self.processor.per_round()
     }
 
     fn amendments(
@@ -84,7 +89,7 @@ impl Tree {
             misses: Misses::default(),
             rebalancer: Rebalancer::default(),
             is_root: false,
-            busy_share: 0.0,
+            processor: Processor::default(),
             plan,
         }
     }
@@ -295,7 +300,7 @@ impl Tree {
             term: follower.chain().term(),
             serving: self.is_serving(cx, follower),
             congested: self.congestion.is_congested(cx.now) && !self.is_root,
-            at_ease: self.busy_share < EASY_PROCESSOR,
+            at_ease: self.processor.is_at_ease(),
             path,
             rooted,
             schedule: place.schedule,
@@ -332,7 +337,7 @@ impl Tree {
         let is_at_ease =
             |id: &&StationId| self.links.answer(**id).is_some_and(|a| a.heartbeat.at_ease);
         let council_ids = &chain.metadata().council;
-        let is_outclassed = self.is_busy()
+        let is_outclassed = self.processor.sets_the_pace()
             && 2 * council_ids.iter().filter(is_at_ease).count() >= council_ids.len();
         let has_lost_pace = council.has_lost_pace(self.congestion.has_full_links);
         if (has_lost_pace || is_outclassed) && place.is_timed {
@@ -411,11 +416,9 @@ impl Tree {
         if place.is_timed {
             let is_sending = place.parent().is_some_and(|id| cx.effects.backlog(Link::Out(id)) > 0);
             self.congestion.note_sending(cx.now, is_sending);
-            let answer = place.parent().and_then(|parent| self.links.answer(parent));
-            let is_parent_slow = answer.is_some_and(|answer| answer.heartbeat.congested);
             // If the last leader's link was too slow and so is ours, another election would hardly help.
             let is_choked = load.is_choked && !seat.is_some_and(Council::is_on_probation);
-            self.congestion.review(cx.now, place, is_choked, is_parent_slow);
+            self.congestion.review(cx.now, place, is_choked, self.is_parent_slow());
         }
     }
 
@@ -426,17 +429,22 @@ impl Tree {
             || self.congestion.is_backing_off(cx.now)
     }
 
-    /// Whether this station's processor has no time to spare.
-    pub fn is_busy(&self) -> bool {
-        self.busy_share > FULL_PROCESSOR
+    fn is_parent_slow(&self) -> bool {
+        let answer = self.parent().and_then(|(parent, _)| self.links.answer(parent));
+        answer.is_some_and(|answer| answer.heartbeat.congested)
     }
 
-    /// The shortest round that this station could keep up with, or zero if it has no parent. Pings that
-    /// queue show that it, or its parent, is short of time.
+    /// The shortest round that this station could keep up with. Pings that queue show that it, or its
+    /// parent, is short of time. It is zero with no parent, or with one that would be counted twice.
     pub fn need(&self) -> Micros {
-        self.parent().map_or(0, |(parent, _)| {
+        self.parent().filter(|_| !self.is_parent_slow()).map_or(0, |(parent, _)| {
             let for_pings = self.links.queueing(parent).min(SECOND) as f32 / QUEUEING_SHARE;
-            self.congestion.gauge.need().max(for_pings as Micros).max(1)
+            self.congestion
+                .gauge
+                .need()
+                .max(for_pings as Micros)
+                .max(self.processor.per_round())
+                .max(1)
         })
     }
 }

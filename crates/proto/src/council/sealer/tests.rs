@@ -65,6 +65,7 @@ impl Leader {
             summary: &Summary { reach: 1, survey: Survey::default(), need: 0 },
             planned_need: 0,
             measured_need: 0,
+            worked: 0,
             term: 2,
             stable: self.stable,
         };

@@ -57,7 +57,10 @@ pub struct Forecast {
 /// The length of a round whose vectors fill the busiest link for `planned`, if delays are short.
 fn expected_period(settings: &Settings, planned: Micros) -> (Micros, Limit) {
     let survey = &Survey::default();
-    period::choose(settings, Needs { survey, reach: 1, planned, measured: 0, present: MAX_PERIOD })
+    period::choose(
+        settings,
+        Needs { survey, reach: 1, planned, worked: 0, measured: 0, present: MAX_PERIOD },
+    )
 }
 
 /// The slowest link that the rounds leave time for. On the coarse stream, a few that are under half as fast

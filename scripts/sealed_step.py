@@ -89,9 +89,10 @@ class Side:
 class Strip:
     """Some whole rows of one tensor, with the optimiser's state for them."""
 
-    def __init__(self, weights, is_sparing, rate_share=1, weight_decay=0):
+    def __init__(self, weights, is_sparing, rate_share=1, weight_decay=0, muon=False):
         rows, columns = weights.shape
         self.rate_share, self.weight_decay = f32(rate_share), f32(weight_decay)
+        self.muon = muon
         self.first = self.iterate = self.weights = weights
         self.momentum, self.moments = np.zeros_like(weights), np.zeros(rows, f32)
         self.inputs = Side(columns, rows, is_sparing)
@@ -126,6 +127,13 @@ class Strip:
         steady, moments = momentum * momentum, self.moments[:, None] + f32(1e-6) * self.power()
         direction = momentum / np.sqrt(np.maximum(steady + delay_share * (moments - steady), TINY))
         return direction, np.sqrt(max(mean_square(direction), TINY))
+
+    def adams_length(self, step):
+        """How far Adam would move a matrix, as a share of the rate."""
+        from_noise = step["momentum_share"] / (2 - step["momentum_share"]) * self.power()
+        steady = max(mean_square(self.momentum) - from_noise, f32(0))
+        share = steady / max(steady + step["delay_share"] * self.power(), TINY)
+        return np.sqrt(f32(0.2) * f32(0.2) + share * share)
 
     def invert_inputs(self, step, more):
         scarcity = step["damping"]["per_input"] * f32(self.inputs.width)
@@ -166,9 +174,8 @@ class Strip:
             stride = f32(0.35) * norm(self.iterate - self.first) / np.sqrt(f32(gradient.size))
             length = max(length, step["length"] * stride)
         else:
-            stretch = max(step["stretch"], f32(1)) if by_value else f32(1)
+            stretch = f32(1) if self.muon else max(step["stretch"], f32(1))
             length, most_gain = stretch * f32(0.2) * rate, f32(np.inf)
-            mean_gain = most_gain
 
         share, power = step["statistics_share"], self.power()
         factor = 1 + share / 4 * (fragment_power - power) / (fragment_power + power)
@@ -192,10 +199,11 @@ class Strip:
             direction, size = self.adam(momentum, step["delay_share"])
         else:
             direction, size = self.precondition(momentum, gains)
-        length = np.fmin(length, mean_gain * np.sqrt(mean_square(momentum))) * liveliness
-        scales = np.minimum(length / size, most_gain / (gains * gains))
-        if by_value:
-            scales = np.minimum(scales, rate)
+        if "sgd" in step["rate"]:
+            own = mean_gain * np.sqrt(mean_square(momentum))
+        else:
+            own = rate * (size if by_value else self.adams_length(step))
+        scales = np.minimum(np.fmin(length, own) * liveliness / size, most_gain / (gains * gains))
         decay = min(rate * self.weight_decay * liveliness, 1) if "adam" in step["rate"] else 0
         self.iterate = self.iterate - (direction * scales[:, None] + decay * self.iterate)
         averaged = self.weights + step["average_share"] * (self.iterate - self.weights)

@@ -31,6 +31,8 @@ class Trained:
     penalty: float
     #: Whether it takes Adam's own step, value by value, though it may be a matrix.
     by_value: bool
+    #: Whether it is a matrix of Muon's.
+    muon: bool = False
 
 
 def translate(
@@ -45,7 +47,7 @@ def translate(
     if kind.__name__ == "Muon":
         # Muon's decay goes by `lr` itself, and not by the rate that it adjusts to the shape.
         times = _muon_length(parameter.shape, group["adjust_lr_fn"]) / ADAM_LENGTH
-        return Trained(names, parameter, rate * times, decay / times, 0.0, by_value)
+        return Trained(names, parameter, rate * times, decay / times, 0.0, by_value, muon=True)
     if kind is torch.optim.AdamW or group.get("decoupled_weight_decay"):
         return Trained(names, parameter, rate, decay, 0.0, by_value)
     return Trained(names, parameter, rate, 0.0, decay, by_value)

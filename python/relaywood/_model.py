@@ -93,6 +93,7 @@ class Model:
                 "group": {
                     "rate_share": t.rate / rate if rate else 1.0,
                     "weight_decay": t.decay,
+                    "muon": t.muon,
                 },
                 "by_value": t.by_value,
             }

@@ -1,8 +1,10 @@
-//! Adam's own step, value by value. It moves biases, norms' gains and embedding tables, as it does
+//! How far Adam would move a matrix, and Adam's own step, value by value. That moves biases, norms' gains and embedding tables, as it does
 //! beside Muon.
 //!
 //! Most rows of a table get no gradient in a step, so they have no covariance to speak of, and each
 //! must move by its own evidence. A table is therefore declared as one long vector.
+
+use crate::Step;
 
 /// The root mean square of Adam's step while its gradients are mostly noise, against its rate. Muon's
 /// authors scale by the same number.
@@ -28,4 +30,17 @@ pub(crate) fn direction(
         momentum / (steady + delay_share * (moment - steady)).max(f32::MIN_POSITIVE).sqrt()
     };
     momentum.iter().zip(moments).map(each).collect()
+}
+
+/// The root mean square of a matrix's move, as a share of the rate, given the mean squares of its
+/// `momentum` and of single rounds' sums.
+///
+/// Adam's step grows from its usual length to the whole rate as the gradient stands out of its noise, and a
+/// low rate is tuned with that in it. Grafting (Agarwal et al., 2020) would take the root of the steady
+/// share. We take the share itself, because a delayed gradient that swings to and fro looks partly steady too.
+pub(crate) fn length(momentum: f32, power: f32, step: &Step) -> f32 {
+    let from_noise = step.momentum_share / (2.0 - step.momentum_share) * power;
+    let steady = (momentum - from_noise).max(0.0);
+    let share = steady / (steady + step.delay_share * power).max(f32::MIN_POSITIVE);
+    (USUAL_LENGTH * USUAL_LENGTH + share * share).sqrt()
 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use crate::preconditioner::{Aim, Direction, Preconditioner, blend, mean_square};
 use crate::step::LONGEST_STEP;
 use crate::vector::{distance, narrow};
-use crate::{Group, Params, Rate, Step, Strip, adam};
+use crate::{Group, Params, Profile, Rate, Step, Strip, adam};
 
 /// With a momentum of 0.9, a gradient moves the weights by this many times SGD's rate in the end.
 pub(crate) const SGD_REACH: f32 = 10.0;
@@ -16,6 +16,8 @@ const FEWEST_INPUTS: usize = 32;
 
 /// A fragment this long is sparing with memory, as a large model's are.
 const LONG_FRAGMENT: usize = 900_000;
+/// Beyond this, the leader has no time for wide blocks even for Muon's matrices.
+const MOST_FRAGMENTS_FOR_MUON: usize = 64;
 
 /// A strip as the optimiser sees it.
 #[derive(Clone, Debug, PartialEq)]
@@ -28,20 +30,18 @@ pub(crate) struct Part {
 }
 
 impl Part {
-    /// Reads `[rows, columns, rate_share, weight_decay]` for each strip, and then a 1 if the model is
-    /// large. It is `None` if they make no sense or do not add up to `len`.
+    /// Reads what [`describe`] wrote. It is `None` if the strips make no sense or do not add up to `len`.
     pub fn all(description: &[f32], len: usize) -> Option<Vec<Part>> {
-        let (strips, large @ ([] | [1.0])) = description.as_chunks::<4>() else { return None };
-        let is_sparing = !large.is_empty() || len >= LONG_FRAGMENT;
+        let (strips, []) = description.as_chunks() else { return None };
         let (mut values, mut statistics) = (0..0, 0..0);
-        let part = |&[rows, columns, rate_share, weight_decay]: &[f32; 4]| {
+        let part = |&[rows, columns, rate_share, weight_decay, muon, is_sparing]: &[f32; 6]| {
             let shape = [rows as usize, columns as usize];
             let size = shape[0].checked_mul(shape[1]).filter(|size| (1..=len).contains(size))?;
-            let preconditioner = Preconditioner::new(shape, is_sparing);
+            let preconditioner = Preconditioner::new(shape, is_sparing != 0.0);
             values = values.end..values.end + size;
             statistics = statistics.end..statistics.end + preconditioner.statistics_len();
             let (values, statistics) = (values.clone(), statistics.clone());
-            let group = Group { rate_share, weight_decay };
+            let group = Group { rate_share, weight_decay, muon: muon != 0.0 };
             group.is_sane().then_some(Part { values, statistics, preconditioner, group })
         };
         let parts: Vec<Part> = strips.iter().map(part).collect::<Option<_>>()?;
@@ -74,7 +74,7 @@ impl Part {
         let rate = self.group.rate_share * step.rate.value();
         match step.rate {
             Rate::Adam(_) => {
-                let stretch = if self.is_by_value(step) { step.stretch.max(1.0) } else { 1.0 };
+                let stretch = if self.group.muon { 1.0 } else { step.stretch.max(1.0) };
                 let length = (stretch * adam::USUAL_LENGTH * rate).min(LONGEST_STEP);
                 let decay = rate * self.group.weight_decay;
                 Aim { length, most_gain: f32::INFINITY, mean_gain: f32::INFINITY, decay }
@@ -93,14 +93,19 @@ impl Part {
     }
 }
 
-/// What [`Part::all`] reads.
-pub(crate) fn describe(strips: &[Strip], groups: &[Group]) -> Vec<f32> {
-    let numbers = |strip: &Strip| {
-        let group = groups.get(strip.tensor).copied().unwrap_or_default();
-        [strip.shape[0] as f32, strip.shape[1] as f32, group.rate_share, group.weight_decay]
+/// For each strip: its rows and columns, its group's settings, and whether its preconditioner is sparing.
+pub(crate) fn describe(strips: &[Strip], group_of: impl Fn(usize) -> Group) -> Vec<f32> {
+    let len: usize = strips.iter().map(|strip| strip.range().len()).sum();
+    let numbers = |&Strip { tensor, shape: [rows, columns], fragments, .. }: &Strip| {
+        let Group { rate_share, weight_decay, muon } = group_of(tensor);
+        // Narrow blocks are enough to beat Adam, and not to keep up with Muon.
+        let is_sparing = match muon {
+            true => fragments > MOST_FRAGMENTS_FOR_MUON,
+            false => Profile::of(fragments) == Profile::Large || len >= LONG_FRAGMENT,
+        };
+        [rows as f32, columns as f32, rate_share, weight_decay, muon.into(), is_sparing.into()]
     };
-    let large = strips.iter().any(|strip| strip.of_large_model).then_some(1.0);
-    strips.iter().flat_map(numbers).chain(large).collect()
+    strips.iter().flat_map(numbers).collect()
 }
 
 /// One strip's share of the state, while it takes a step.
@@ -151,11 +156,15 @@ impl StripState<'_> {
                 .for_each(|(s, first)| *s = first);
             return 0.0;
         }
-        let length = aim.length.min(aim.mean_gain * mean_square(&nesterov).sqrt());
-        let (scale, decay) = (length * liveliness / direction.length, aim.decay * liveliness);
-        // Adam's own step has a length of its own, which the aim only limits.
         let rate = part.group.rate_share * step.rate.value();
-        let scale = if part.is_by_value(step) { scale.min(rate) } else { scale };
+        let length = aim.length.min(match step.rate {
+            Rate::Sgd(_) => aim.mean_gain * mean_square(&nesterov).sqrt(),
+            Rate::Adam(_) if part.is_by_value(step) => rate * direction.length,
+            Rate::Adam(_) => {
+                rate * adam::length(mean_square(momentum), preconditioner.power(statistics), step)
+            }
+        });
+        let (scale, decay) = (length * liveliness / direction.length, aim.decay * liveliness);
         let pushes = direction.scaled(scale, aim.most_gain);
         for ((weight, moved), push) in iterate.iter_mut().zip(moves).zip(pushes) {
             let change = push + decay.min(1.0) * *weight;

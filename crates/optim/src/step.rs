@@ -33,7 +33,7 @@ pub struct Step {
     pub rate: Rate,
     /// For a user of SGD, what keeps the weights from going further than it would.
     pub ridge: Ridge,
-    /// For a user of Adam: how many times its usual length a steady gradient may move a vector.
+    /// For a user of Adam: how many times its usual length a steady gradient may move a tensor.
     pub stretch: f32,
     /// The share of a delay that the round takes.
     pub delay_share: f32,

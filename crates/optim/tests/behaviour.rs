@@ -138,7 +138,7 @@ fn nothing_shrinks_unless_the_user_asks() {
 #[test]
 fn each_tensor_has_its_own_share_of_the_rate_and_its_own_weight_decay() {
     let after = |rate_share, weight_decay, has_gradient: fn(usize) -> bool| {
-        let groups = vec![Group { rate_share, weight_decay }];
+        let groups = vec![Group { rate_share, weight_decay, muon: true }];
         let mut run = Run::new(Optimizer { rate: Rate::Adam(1e-3), groups, schedule: None });
         run.train(0.01, |at, _| f32::from(has_gradient(at)));
         (0.5 - run.params.weights()[0], 0.5 - run.params.weights()[27])
@@ -146,7 +146,7 @@ fn each_tensor_has_its_own_share_of_the_rate_and_its_own_weight_decay() {
     let ((full, bias), (half, same_bias)) = (after(1.0, 0.0, |_| true), after(0.5, 0.0, |_| true));
     assert!((half / full - 0.5).abs() < 0.01 && (bias / same_bias - 1.0).abs() < 0.01);
 
-    // AdamW moves a weight by a fifth of its rate, and takes rate × decay of it away.
+    // Muon moves a weight by a fifth of its rate, and takes rate × decay of it away.
     let (shrunk, untouched) = after(1.0, 0.1, |at| at == 7 || at == 24);
     let expected = 0.5 * (1.0 - (-0.1 * full / 0.2).exp());
     assert!((shrunk / expected - 1.0).abs() < 0.02 && untouched == 0.0, "{shrunk} for {expected}");
@@ -351,7 +351,7 @@ fn a_gradient_is_revised_towards_the_one_that_a_quick_step_would_have_given() {
     let loss = |point: &[f32]| (point.iter().sum::<f32>() / 10.0).exp();
     // The model sets off after the look, either in the station's favour or against it.
     for push in [1, -1] {
-        let (mut run, mut slow) = (Run::new(Rate::Adam(0.05)), learner());
+        let (mut run, mut slow) = (Run::new(Rate::Adam(0.02)), learner());
         let (mut then, mut now) = ([0.0; LEN], [0.0; LEN]);
         slow.look_ahead(&run.outlook(&[]), &mut then);
         (0..20).for_each(|_| _ = run.seal(&[push; LEN], 0.1, STATIONS));
@@ -394,7 +394,9 @@ fn a_restored_fragment_steps_exactly_like_the_original() {
 fn tensors_that_do_not_fit_together_are_refused() {
     let descriptions = [[1e30, 1e30, 1.0, 0.0], [f32::NAN; 4], [28.0, 1.0, -1.0, 0.0]];
     let lengths = [(1, vec![0.0; 3]), (2, vec![0.0; 3]), (3, vec![])];
-    for (at, bad) in descriptions.map(|bad| (4, bad.to_vec())).into_iter().chain(lengths) {
+    for (at, bad) in
+        descriptions.map(|bad| (4, [&bad[..], &[0.0; 2]].concat())).into_iter().chain(lengths)
+    {
         let mut tensors = tensors(&Run::new(Rate::Sgd(0.1)).params);
         tensors[at] = bad;
         assert_eq!(Params::from_tensors(tensors), None);

@@ -25,8 +25,10 @@ fn tensors(params: &Params) -> Vec<Vec<f32>> {
 fn values_per_parameter(shapes: &[[usize; 2]]) -> f32 {
     let parameters: usize = shapes.iter().map(|[rows, columns]| rows * columns).sum();
     let dealt = deal(shapes, parameters.div_ceil(1 << 20));
-    let values: usize = dealt.iter().map(|strips| Params::most_values(strips)).sum();
-    values as f32 / parameters as f32 - 2.0
+    let (model, adam) = (vec![0.0; parameters], Rate::Adam(0.01).into());
+    let len = |state: Params| state.tensors().iter().map(|tensor| tensor.len()).sum::<usize>();
+    let values: usize = dealt.iter().map(|strips| len(Params::new(&model, strips, &adam))).sum();
+    values as f32 / parameters as f32
 }
 
 #[test]
@@ -120,7 +122,7 @@ fn a_wide_layer_whose_few_live_inputs_are_all_alike_still_moves() {
 
 #[test]
 fn no_weight_decay_is_so_strong_that_it_breaks_the_bound() {
-    let groups = vec![Group { rate_share: 1.0, weight_decay: 1e6 }];
+    let groups = vec![Group { rate_share: 1.0, weight_decay: 1e6, muon: false }];
     let before = small(Optimizer { rate: Rate::Adam(0.01), groups, schedule: None });
     let after = before.stepped(&before.limited(step(), 0.1), &[1; 32], 0.1);
     assert!((0.05..0.1001).contains(&after.distance(&before)));

@@ -30,8 +30,12 @@ assert np.array_equal(weights, f32(run['weights'])) and abs(weights - 0.5).max()
 #[ignore = "needs python3 with numpy; scripts/test runs it"]
 fn numpy_gives_the_same_bits() {
     let len = SHAPES.iter().map(|[rows, columns]| rows * columns).sum();
-    let groups = [[1.0, 0.5], [0.3, 0.1], [0.7, 0.0], [1.0, 0.0]]
-        .map(|[rate_share, weight_decay]| Group { rate_share, weight_decay });
+    let groups =
+        [[1.0, 0.5], [0.3, 0.1], [0.7, 0.0], [1.0, 0.0]].map(|[rate_share, weight_decay]| Group {
+            rate_share,
+            weight_decay,
+            muon: rate_share == 0.7,
+        });
     let sample = Sample { step_s: 0.3, commit_latency_s: 0.2, norm: 1.0, loss: 1.0, rows: 900.0 };
     for rate in [Rate::Adam(0.01), Rate::Sgd(0.1)] {
         let optimizer = Optimizer { groups: groups.into(), ..rate.into() };

@@ -147,9 +147,8 @@ impl Scrape {
         let conditions = conditions.map(|(condition, count)| ([condition.name()], count.into()));
         self.put_all("run_stations", "The run's stations.", ["condition"], conditions);
         self.put("run_steps_per_second", "All the trainers' steps.", run_summary.steps_per_s);
-        if let Some(loss) = run_summary.validation_loss {
-            self.put("run_validation_loss", "The stations' trimmed mean validation loss.", loss);
-        }
+        let help = "The stations' trimmed mean validation loss, or NaN if none has been reported.";
+        self.put("run_validation_loss", help, run_summary.validation_loss.unwrap_or(f32::NAN));
         if run_summary.steps_per_s == 0.0 {
             return;
         }

@@ -192,6 +192,20 @@ fn a_checker_in_another_language_rebuilds_the_model() {
     let limits = "[limits]\nstaleness_bound = 8\nrefuse_after = 24\n[protocol]\nfragments = 2\n";
     let faults = fault(2.0, 5.0, "partition", "[6, 7]", "") + &fault(3.0, 1.0, "kill", "[7]", "");
     let lab = Lab::new(8, 8, &format!("{limits}{faults}"));
+    assert_rebuilds(&lab);
+}
+
+#[test]
+#[ignore = "needs python3 with numpy; scripts/test runs it"]
+fn it_rebuilds_rounded_weights_too_across_a_restart_of_the_optimiser() {
+    let protocol = "[protocol]\nfragments = 2\nstream = \"coarse\"\ncouncil_size = 1\n";
+    let lab = Lab::new(10, 4, &format!("{protocol}{}", fault(5.0, 0.5, "kill", "\"leader\"", "")));
+    assert_rebuilds(&lab);
+    assert!(lab.events().iter().any(|event| event["coarse"]["start"] == "restarted"));
+}
+
+/// Runs the lab. The checker must rebuild its model, and must not once the updates have been altered.
+fn assert_rebuilds(lab: &Lab) {
     lab.run(&["--no-baseline", "--with-vectors"]);
     let rebuilds = |events: &[Value]| {
         let history = lab.0.path().join("history.jsonl");

@@ -32,8 +32,6 @@ const FURTHEST_POINT: u32 = 1 << 21;
 const SPACINGS: [f32; 2] = [1e-30, 1e30];
 /// How often a change that is too long is halved, before it is left for a later round.
 const HALVINGS: i32 = 8;
-/// The weight of one change in the forecast. The rest of a change is rounding noise.
-const FORECAST_SHARE: f32 = 1.0 / 3.0;
 
 /// What is added to the bits of a strip's spacing and of its boost, and then a 1 if its weights are
 /// counted from zero, and not from where they were.
@@ -162,7 +160,10 @@ impl Params {
     }
 
     /// These rounded weights after a change that stands for so many `steps`, if it is well formed.
-    pub fn changed(&self, change: &[i32], steps: u64) -> Option<Params> {
+    ///
+    /// One change is mostly rounding noise, so the look-ahead gets a running mean, of which this replaces
+    /// a `share`. A mean over one delay suits a forecast of one delay.
+    pub fn changed(&self, change: &[i32], steps: u64, share: f32) -> Option<Params> {
         let mut after = self.moved(change)?;
         let (old, each) = (self.last.moves(), (steps.max(1) as f32).recip());
         let moves = spread::make(self.iterate.len(), |at, moves| {
@@ -172,7 +173,7 @@ impl Params {
             let pairs = self.iterate[at.clone()].iter().zip(&after.iterate[at]);
             for (moved, (from, to)) in moves.iter_mut().zip(pairs) {
                 let usual = widen(*moved);
-                *moved = narrow(usual + FORECAST_SHARE * (each * (from - to) - usual));
+                *moved = narrow(usual + share * (each * (from - to) - usual));
             }
         });
         after.last = Arc::new(LastStep::of_moves(moves));

@@ -14,7 +14,7 @@ use multiversion::multiversion;
 use crate::params::LastStep;
 use crate::part::Part;
 use crate::preconditioner::Preconditioner;
-use crate::vector::{narrow, nearest, sum_pairs, widen};
+use crate::vector::{narrow, nearest, sum_pairs};
 use crate::{Params, Step, spread};
 
 /// The quantisation step that suits such a run, against an update's root mean square. An update then
@@ -160,21 +160,15 @@ impl Params {
     }
 
     /// These rounded weights after a change that stands for so many `steps`, if it is well formed.
-    ///
-    /// One change is mostly rounding noise, so the look-ahead gets a running mean, of which this replaces
-    /// a `share`. A mean over one delay suits a forecast of one delay.
-    pub fn changed(&self, change: &[i32], steps: u64, share: f32) -> Option<Params> {
-        let mut after = self.moved(change)?;
-        let (old, each) = (self.last.moves(), (steps.max(1) as f32).recip());
+    /// The look-ahead carries on their mean.
+    pub fn changed(&self, change: &[i32], steps: u64) -> Option<Params> {
+        let (mut after, each) = (self.moved(change)?, (steps.max(1) as f32).recip());
         let moves = spread::make(self.iterate.len(), |at, moves| {
-            if let Some(old) = old.get(at.clone()) {
-                moves.copy_from_slice(old);
-            }
             let pairs = self.iterate[at.clone()].iter().zip(&after.iterate[at]);
-            for (moved, (from, to)) in moves.iter_mut().zip(pairs) {
-                let usual = widen(*moved);
-                *moved = narrow(usual + share * (each * (from - to) - usual));
-            }
+            moves
+                .iter_mut()
+                .zip(pairs)
+                .for_each(|(moved, (from, to))| *moved = narrow(each * (from - to)));
         });
         after.last = Arc::new(LastStep::of_moves(moves));
         Some(after)

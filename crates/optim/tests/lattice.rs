@@ -38,7 +38,7 @@ impl Run {
         };
         let after = self.optimiser.stepped(&step, &sum, 0.01);
         let change = self.weights.change_towards((&self.optimiser, &after), limit);
-        let weights = self.weights.changed(&change, 1, 1.0).unwrap();
+        let weights = self.weights.changed(&change, 1).unwrap();
         let moved = self.weights.distance(&weights);
         (self.optimiser, self.weights) = (after, weights);
         self.changes.push(change);
@@ -90,7 +90,7 @@ fn any_run_of_changes_merges_into_one_whatever_the_spacing_does() {
         run.step(rate, f32::MAX);
         for (since, then) in earlier.iter().enumerate() {
             let merged = run.weights.merge(run.changes[since..].iter().cloned());
-            assert!(then.changed(&merged, 1, 1.0).as_ref() == Some(&run.weights));
+            assert!(then.changed(&merged, 1).as_ref() == Some(&run.weights));
         }
     }
 }
@@ -113,10 +113,10 @@ fn a_change_that_leaves_the_lattice_or_spoils_a_header_is_refused() {
     let mut run = Run::new();
     run.step(0.01, f32::MAX);
     let len = run.changes[0].len();
-    assert!(run.weights.changed(&vec![0; len - 1], 1, 1.0).is_none());
+    assert!(run.weights.changed(&vec![0; len - 1], 1).is_none());
     for (at, by) in [(0, 1 << 22), (LEN, i32::MIN), (LEN + 1, i32::MIN), (LEN + 1, 1 << 28)] {
         let mut change = vec![0; len];
         change[at] = by;
-        assert!(run.weights.changed(&change, 1, 1.0).is_none(), "{by} at {at}");
+        assert!(run.weights.changed(&change, 1).is_none(), "{by} at {at}");
     }
 }

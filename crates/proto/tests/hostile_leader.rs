@@ -134,7 +134,7 @@ impl Pair {
         let mut change = Vector::zeros(self.leaf().chain().layout().change_len(FRAGMENT));
         let spacing = ours.tensors()[1][0];
         change.0[0] = (distance / spacing) as i32;
-        let state = ours.changed(&change.0, 1, 1.0).unwrap();
+        let state = ours.changed(&change.0, 1).unwrap();
         (change, state)
     }
 

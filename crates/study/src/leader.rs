@@ -143,8 +143,7 @@ impl<'a> Leader<'a> {
         let step = before.limited(step, if profile.coarse { limit / 2.0 } else { limit });
         let after = before.stepped(&step, &sum, unit);
         let change = profile.coarse.then(|| last.params.change_towards((before, &after), limit));
-        let rounded =
-            change.as_ref().and_then(|change| last.params.changed(change, 1, step.delay_share));
+        let rounded = change.as_ref().and_then(|change| last.params.changed(change, 1));
         let (sweeps, params) = (last.sweeps + 1, rounded.unwrap_or_else(|| after.clone()));
         if profile.bits_per_s.is_some() && updates > 0 {
             self.bits += 0.1 * (entropy_bits(change.as_ref().unwrap_or(&sum)) - self.bits);

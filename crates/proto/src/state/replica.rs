@@ -223,9 +223,7 @@ impl Replica {
     pub fn stepped(&self, before: &Fragment, seal: &Seal, outward: &Vector) -> Fragment {
         let stepped = match before.params.is_rounded() {
             true if seal.step.is_none() && outward.0.iter().all(|value| *value == 0) => None,
-            true => {
-                before.params.changed(&outward.0, 1, seal.step.map_or(0.0, |step| step.delay_share))
-            }
+            true => before.params.changed(&outward.0, 1),
             false => seal.step.map(|step| before.params.stepped(&step, &outward.0, seal.unit())),
         };
         let mut params = stepped.map_or_else(|| before.params.clone(), Arc::new);

@@ -135,7 +135,7 @@ impl SameModel {
         let change = Vector(weights.change_towards((&before, &after), limit));
         require!(change.digest() == coarse.change, "round {round}'s change is not the replay's");
         self.optimisers.extend(digest.map(|digest| (digest, after)));
-        Ok(weights.changed(&change.0, 1, 1.0).expect("the change has been tried"))
+        Ok(weights.changed(&change.0, 1).expect("the change has been tried"))
     }
 
     /// The digest of a fragment's state as of `round`.

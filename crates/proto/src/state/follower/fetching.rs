@@ -35,7 +35,7 @@ impl Follower {
         let Some(ours) = self.replica.get(id).filter(|ours| ours.round == since) else {
             return Ok(());
         };
-        let params = ours.params.changed(&change.0, layout.age(since, mark.round).into(), 1.0);
+        let params = ours.params.changed(&change.0, layout.age(since, mark.round).into());
         let fragment = params.map(|params| Fragment::new(mark.round, params));
         if let Some(fragment) = fragment.filter(|fragment| fragment.digest == mark.state) {
             return self.take(cx, id, fragment);

@@ -167,6 +167,7 @@ class Strip:
         by_value = "adam" in step["rate"] and gradient.shape[1] == 1
         length = step["length"] / np.sqrt(f32(max(gradient.shape[1], 32)))
         [rate] = (self.rate_share * rate for rate in step["rate"].values())
+        rate *= 1 + step["vectors_extra"] if by_value else 1
         ridge = step["ridge"]
         if "sgd" in step["rate"]:
             most_gain = step["length"] / (ridge["strength"] * (self.boost / self.rate_share))

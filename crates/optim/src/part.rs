@@ -53,6 +53,12 @@ impl Part {
         self.preconditioner.columns == 1 && matches!(step.rate, Rate::Adam(_))
     }
 
+    /// The strip's own rate in this round.
+    fn rate(&self, step: &Step) -> f32 {
+        let rate = self.group.rate_share * step.rate.value();
+        if self.is_by_value(step) { rate * (1.0 + step.vectors_extra) } else { rate }
+    }
+
     /// The direction in which `momentum` moves the strip.
     pub fn direction(&self, statistics: &[f32], momentum: &[f32], step: &Step) -> Direction {
         if self.is_by_value(step) {
@@ -71,7 +77,7 @@ impl Part {
     pub fn aim(&self, step: &Step, state: &Params) -> Aim {
         let statistics = &state.statistics[self.statistics.clone()];
         let longest = step.length / (self.preconditioner.columns.max(FEWEST_INPUTS) as f32).sqrt();
-        let rate = self.group.rate_share * step.rate.value();
+        let rate = self.rate(step);
         match step.rate {
             Rate::Adam(_) => {
                 let stretch = if self.group.muon { 1.0 } else { step.stretch.max(1.0) };
@@ -156,7 +162,7 @@ impl StripState<'_> {
                 .for_each(|(s, first)| *s = first);
             return 0.0;
         }
-        let rate = part.group.rate_share * step.rate.value();
+        let rate = part.rate(step);
         let length = aim.length.min(match step.rate {
             Rate::Sgd(_) => aim.mean_gain * mean_square(&nesterov).sqrt(),
             Rate::Adam(_) if part.is_by_value(step) => rate * direction.length,

@@ -35,6 +35,8 @@ pub struct Step {
     pub ridge: Ridge,
     /// For a user of Adam: how many times its usual length a steady gradient may move a tensor.
     pub stretch: f32,
+    /// For a user of Adam: the share by which vectors' rate is higher, since they cool down later.
+    pub vectors_extra: f32,
     /// The share of a delay that the round takes.
     pub delay_share: f32,
     /// For the momentum.
@@ -66,7 +68,9 @@ impl Step {
         (0.0..=LONGEST_STEP).contains(&self.length)
             && (0.0..=1e4).contains(&self.lead)
             && (0.0..=adam::MOST_STRETCH).contains(&self.stretch)
-            && (0.0..=1.0).contains(&self.delay_share)
+            && [self.vectors_extra, self.delay_share]
+                .iter()
+                .all(|share| (0.0..=1.0).contains(share))
             && self.power.is_none_or(|power| (0.0..=f32::MAX).contains(&power))
             && (0.0..=f32::MAX).contains(&self.rate.value())
             && shares.iter().all(|share| (0.0..=1.0).contains(share))

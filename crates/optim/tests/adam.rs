@@ -16,9 +16,11 @@ struct Trial {
     muon: bool,
     sweep_s: f32,
     rows: f32,
+    /// The share of the run that is done, all along.
+    done: f32,
 }
 
-const MATRIX: Trial = Trial { shape: [8, 8], muon: false, sweep_s: 0.1, rows: 0.0 };
+const MATRIX: Trial = Trial { shape: [8, 8], muon: false, sweep_s: 0.1, rows: 0.0, done: 0.0 };
 const VECTOR: Trial = Trial { shape: [64, 1], ..MATRIX };
 
 /// Repeatable values between -1,000 and 1,000.
@@ -39,7 +41,7 @@ impl Trial {
             fragments: 1,
             fragment_len: 64,
             sweep_s: self.sweep_s,
-            done: 0.0,
+            done: self.done,
             planned_s: 1e6,
             from_scratch: true,
             rate: optimizer.rate,
@@ -93,6 +95,13 @@ fn each_value_of_a_table_moves_by_its_own_evidence() {
     });
     let [rare, faint, unused] = [1, 2, 3].map(|at| weights[at] / weights[0]);
     assert!((0.3..0.7).contains(&rare) && faint > 0.99 && unused == 0.0, "{rare} {faint} {unused}");
+}
+
+#[test]
+fn a_table_cools_down_later_than_a_matrix_unless_it_could_memorise_the_rows() {
+    let left = |trial: Trial| Trial { done: 0.6, ..trial }.steady_length() / trial.steady_length();
+    let shares = [MATRIX, VECTOR, Trial { rows: 10.0, ..VECTOR }].map(left);
+    assert!(distance(&shares, &[0.5, 1.0, 0.5]) < 0.01, "{shares:?}");
 }
 
 #[test]

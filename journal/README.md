@@ -35,6 +35,7 @@ are from the code of the time. [results.md](results.md) has the latest ones.
 **Learning**
 
 - [ridge.md](ridge.md): for a user of SGD, a penalty in place of SGD's slowness
+- [users-settings.md](users-settings.md): for a user of Adam or Muon, their own length, decay and time
 - [optimiser.md](optimiser.md): today's optimiser, which preconditions the sealed sums
 - [two-designs.md](two-designs.md): preconditioning at the origins or at the seal, tried on a GPT
 - [look-ahead.md](look-ahead.md): none, DANA, or a forecast for each station

@@ -31,7 +31,7 @@ def _arguments() -> argparse.Namespace:
     add("--rivals", nargs="*", choices=RIVALS, default=list(RIVALS))
     add("--seeds", type=int, nargs="+", default=[201, 202, 203])
     add("--out", type=Path, default=Path("out/thin"), help="runs already there are not repeated")
-    add("--at-once", type=int, default=1, help="runs at a time; a real one needs up to 2 cores")
+    add("--at-once", type=int, default=1, help="runs at a time; one of the GPT needs 8 cores")
     add("--relaywood", type=Path, default=lab.ROOT / "target/release/relaywood")
     add("--results", type=Path, default=Path(__file__).with_name("tuned"))
     return parser.parse_args()
@@ -46,7 +46,8 @@ def main() -> None:
     rivals = [Run(name, rival, PACE, seed) for rival in arguments.rivals for name, seed in cases]
     draw = partial(lab.draw, arguments.relaywood)
     tuner = ThinTuner(results, draw, arguments.at_once, fast=True, depth="axes")
-    tuner.complete([*given.values(), *rivals])
+    if wanted := [run for run in given.values() if not results.settings(run)] + rivals:
+        tuner.complete(wanted)
     for run in rivals:
         print(run.workload_name, run.seed, RIVALS[run.optimizer], results.test(run)["score"])
 
@@ -55,7 +56,8 @@ def main() -> None:
         if not saved.exists():
             (protocol, time), usual = stations.KINDS[kind], given[name, seed]
             run = ThinRun(name, "adamw", PACE, seed, time=time)
-            text = stations.scenario(run, protocol, results.settings(usual), results.draw(usual))
+            drawn = results.draw(run) or draw(run.workload.stations, seed)
+            text = stations.scenario(run, protocol, results.settings(usual), drawn)
             found = stations.carry_out(arguments.relaywood, run, text, saved.parent)
             saved.write_text(json.dumps(found))
         return f"{name} {seed} {kind} {saved.read_text()}"

@@ -2,11 +2,17 @@
 //!
 //! A library would pick its order of additions, and whether to fuse them, by the CPU it finds.
 
+use std::array::from_fn;
+
 use multiversion::multiversion;
+
+use crate::spread;
 
 /// The rows and columns of a product that stay in registers while they are summed.
 const TILE_ROWS: usize = 4;
 pub(crate) const TILE_COLUMNS: usize = 16;
+/// One thread works out this many rows of a large product at a time.
+const SHARED_ROWS: usize = 64;
 
 /// A matrix that lies in a slice, with its rows and its columns these `strides` apart.
 #[derive(Clone, Copy)]
@@ -46,6 +52,14 @@ impl<'a> Matrix<'a> {
         let mut bands = vec![[0.0; N]; rows * columns.div_ceil(N)];
         for (band, first) in bands.chunks_mut(rows).zip((0..columns).step_by(N)) {
             let width = N.min(columns - first);
+            if self.strides[0] == 1 && width == N {
+                let from: [_; N] =
+                    from_fn(|at| &self.values[(first + at) * self.strides[1]..][..rows]);
+                band.iter_mut()
+                    .enumerate()
+                    .for_each(|(row, out)| *out = from_fn(|at| from[at][row]));
+                continue;
+            }
             for (row, out) in band.iter_mut().enumerate() {
                 let from = &self.values[row * self.strides[0] + first * self.strides[1]..];
                 match from.first_chunk().filter(|_| width == N && self.strides[1] == 1) {
@@ -77,13 +91,31 @@ pub(crate) fn multiply(left: Matrix, right: Matrix, out: &mut [f32], out_stride:
     multiply_tiles(left, right, out, out_stride, false);
 }
 
-#[multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
 fn multiply_tiles(left: Matrix, right: Matrix, out: &mut [f32], out_stride: usize, upper: bool) {
     let ([rows, terms], columns) = (left.shape, right.shape[1]);
-    let (lefts, rights) = (left.transposed().bands::<TILE_ROWS>(), right.bands::<TILE_COLUMNS>());
+    let rights = right.bands::<TILE_COLUMNS>();
+    let shares = out.chunks_mut(SHARED_ROWS * out_stride).zip((0..rows).step_by(SHARED_ROWS));
+    spread::each(terms * columns, shares.collect(), |(out, top)| {
+        let left = left.rows(top, SHARED_ROWS.min(rows - top));
+        multiply_rows(left, (&rights, columns), out, out_stride, upper.then_some(top));
+    });
+}
+
+/// Works out some rows of a product, from the bands of its right side. Given the row that they start at,
+/// it leaves out the tiles that lie below the diagonal.
+#[multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
+fn multiply_rows(
+    left: Matrix,
+    right: (&[[f32; TILE_COLUMNS]], usize),
+    out: &mut [f32],
+    out_stride: usize,
+    start: Option<usize>,
+) {
+    let ([rows, terms], (rights, columns)) = (left.shape, right);
+    let lefts = left.transposed().bands::<TILE_ROWS>();
     for (right, first) in rights.chunks(terms).zip((0..columns).step_by(TILE_COLUMNS)) {
         let width = TILE_COLUMNS.min(columns - first);
-        let rows = if upper { first + width } else { rows };
+        let rows = start.map_or(rows, |start| rows.min((first + width).saturating_sub(start)));
         for (left, top) in lefts.chunks(terms).zip((0..rows).step_by(TILE_ROWS)) {
             for (row, sums) in (top..rows).zip(&tile(left, right)) {
                 out[row * out_stride + first..][..width].copy_from_slice(&sums[..width]);
@@ -141,7 +173,9 @@ mod tests {
 
     #[test]
     fn a_product_of_any_shape_adds_its_terms_in_order() {
-        for (rows, row_len, first, width) in [(1, 1, 0, 1), (7, 40, 3, 37), (9, 64, 16, 32)] {
+        for (rows, row_len, first, width) in
+            [(1, 1, 0, 1), (7, 40, 3, 37), (9, 64, 16, 32), (3, 150, 1, 149)]
+        {
             let matrix = values(rows * row_len);
             let gram = Matrix::new(&matrix, row_len).columns(first, width).gram();
             for (at, entry) in gram.iter().enumerate() {

@@ -67,6 +67,8 @@ pub(crate) const WORKED_PER_US: usize = 4;
 pub(crate) const NOMINAL_BITS: f32 = 5.0;
 /// The same, for a change on the coarse stream, and for the narrowest update.
 pub(crate) const COARSE_BITS: f32 = 0.9;
+/// On the coarse stream, a station may work through this many rounds before it next answers.
+pub(crate) const COARSE_BURST: u32 = 4;
 /// A run gets the coarse stream if whole sums would make a sweep longer than this.
 pub(crate) const LONGEST_FULL_SWEEP_S: f32 = 5.0;
 /// A change is noisier than the step that it follows, so that step gets this share of the change's limit.

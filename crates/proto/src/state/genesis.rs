@@ -5,7 +5,7 @@ use std::str::FromStr;
 use relaywood_optim::{Conditions, Optimizer, Params, Recipe};
 use serde::{Deserialize, Serialize};
 
-use crate::config::{LONGEST_FULL_SWEEP_S, NOMINAL_BITS};
+use crate::config::{COARSE_BURST, LONGEST_FULL_SWEEP_S, NOMINAL_BITS};
 use crate::wire::ids::seconds;
 use crate::{Digest, Layout, Micros, PublicKey, Roster, Sponsors, StationId};
 
@@ -128,9 +128,10 @@ impl Settings {
     pub const NO_DEADLINE_S: f32 = 1e9;
 
     /// How long a healthy station may be too busy to answer. In lock-step it works through a whole
-    /// sweep at once.
+    /// sweep at once. The coarse stream's rounds come so fast that several often arrive together.
     pub(crate) fn busy_time(&self) -> Micros {
-        let rounds = if self.lockstep.is_some() { self.layout.fragments } else { 1 };
+        let burst = if self.is_coarse() { COARSE_BURST } else { 1 };
+        let rounds = if self.lockstep.is_some() { self.layout.fragments } else { burst };
         self.layout.busy_time() * Micros::from(rounds)
     }
 

@@ -143,9 +143,12 @@ impl Driver {
             .into_iter()
             .for_each(|from_disk| self.handle_disk_event(&mut node, now, from_disk));
         // Each of a large model's vectors takes long. What follows from one must not wait for the rest,
-        // and neither must pings and votes.
-        let (is_small, mut is_first) = (!node.chain().layout().is_large(), true);
-        let is_due = |input: &mut Input| is_small || input.may_overtake() || take(&mut is_first);
+        // and neither must pings and votes. But the coarse stream's rounds are so short that sums which had
+        // arrived would then miss them.
+        let takes_all =
+            !node.chain().layout().is_large() || self.config.genesis.settings.is_coarse();
+        let mut is_first = true;
+        let is_due = |input: &mut Input| takes_all || input.may_overtake() || take(&mut is_first);
         for input in batch.extract_if(.., is_due) {
             if let Input::Caller(..) = input {
                 // What was meant for the caller's old connection must not reach its new one.

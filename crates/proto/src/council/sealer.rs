@@ -295,6 +295,10 @@ impl Sealer {
         let optimiser = led.and_then(|led| led.after);
         self.ahead.insert(after.round, Outcome { fragment: after, outward, optimiser });
         self.reschedule(now, desk, &proposal);
+        if desk.settings.is_coarse() && desk.settings.layout.is_large() {
+            // Overdue rounds would be sealed in one go, while their sums and everyone's pings lay unread.
+            self.not_before = self.not_before.max(now + 1);
+        }
         Ok((proposal.seal, bytes))
     }
 

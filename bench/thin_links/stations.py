@@ -18,6 +18,7 @@ USUAL_MBIT = (20, 500)
 KINDS = {
     "full": ("stream = 'full'", 1),
     "coarse": ("stream = 'coarse'", 1),
+    "coarse-half": ("stream = 'coarse'", 1 / 2),
     "coarse-third": ("stream = 'coarse'", 1 / 3),
     # The step on which 640 origins' updates add up to 5.4 bits.
     "coarse-640": ("stream = 'coarse'\nquant_step = 5.1", 1),

@@ -42,6 +42,10 @@ pub(crate) const MAX_BACKLOG: u32 = 8;
 /// After a snapshot, a link that cannot keep up is left to the seals for up to this many sweeps, in which
 /// its station's updates get their verdicts.
 pub(crate) const SWEEPS_BETWEEN_SNAPSHOTS: Micros = 16;
+/// The most seals that overtake one snapshot.
+pub(crate) const MAX_OVERTAKING: u32 = 256;
+/// A snapshot is about as long as this many of a round's vectors.
+pub(crate) const VECTORS_PER_SNAPSHOT: Micros = 24;
 
 // The model, and the disk.
 

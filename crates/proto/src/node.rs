@@ -384,7 +384,7 @@ impl Node {
                 | Merged { edge, .. },
             ) if !place.is_on_edge(peer, edge) => {}
             (Out(_), Sealed { sent_at, seal, remainder, .. }) => {
-                let has_sum = remainder != Remainder::Withheld;
+                let has_sum = !matches!(remainder, Remainder::Withheld | Remainder::Overtaking);
                 tree.time_arrival(cx, place, Route::Tree, has_sum.then_some(sent_at));
                 let open = relay.sums().get(seal.round);
                 let complete = |inward, rest| open?.complete(inward, rest);

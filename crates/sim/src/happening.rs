@@ -164,6 +164,7 @@ fn write_message(f: &mut fmt::Formatter, message: &Message) -> fmt::Result {
             match remainder {
                 Remainder::Whole(_) => write!(f, "whole"),
                 Remainder::Beyond { inward, .. } => write!(f, "beyond {inward}"),
+                Remainder::Overtaking => write!(f, "overtaking"),
                 Remainder::Withheld => write!(f, "withheld"),
             }
         }

@@ -28,7 +28,7 @@ impl World {
             let drained = |station| Row { station, drained: true, round: own.round + 1000, ..own };
             report.rows.extend(others.map(drained));
         }
-        (report.longest_wait, report.is_slow) = (3600 * SECOND, true);
+        (report.longest_wait, report.slow_link) = (3600 * SECOND, Some(u32::MAX));
 
         let (edge, now) = (*edge, self.now());
         let Some(process) = self.process(me) else { return };

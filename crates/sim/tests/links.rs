@@ -64,6 +64,26 @@ fn one_slow_link_slows_its_own_station_alone() {
     }
 }
 
+/// At 0.3 Mbit/s a snapshot takes it 4 s, and seals overtake that. At 0.06 it is sent none.
+#[test]
+fn a_station_on_a_slow_link_hears_the_seals_on_time() {
+    for (mbit, most_behind) in [(0.3, 4), (0.06, 15)] {
+        let (victim, calm_at) = (StationId(4), CALM_AT);
+        let mut scenario = Scenario { calm_at, as_bytes: false, ..Scenario::quiet(5, 1) };
+        scenario.set_model(8000, 1);
+        scenario.machines.iter_mut().for_each(|machine| machine.step = 90 * MS);
+        let (target, harm) = (Target::Stations(vec![victim]), Harm::SlowLink(mbit));
+        scenario.faults = vec![Fault { at: FAULT_AT, span: calm_at - FAULT_AT, target, harm }];
+        let mut world = World::new(scenario);
+        for at in (25 * SECOND..calm_at).step_by(SECOND as usize) {
+            world.run_until(at).unwrap();
+            let behind = world.record().round().since(status(&world, victim).round);
+            assert!(behind <= most_behind, "{mbit} Mbit/s: {behind} rounds behind at {at}");
+        }
+        world.run().unwrap();
+    }
+}
+
 #[test]
 fn a_slow_disk_is_named_and_lengthens_no_round() {
     let (mut world, victim) = during(1, Target::Relay, Harm::SlowSync(3 * SECOND));

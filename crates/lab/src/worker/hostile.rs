@@ -94,7 +94,7 @@ impl Attacker {
             row.sample = Sample { step_s: 1e6, commit_latency_s: 1e6, norm: 1e6, ..row.sample };
             row.need = u32::MAX;
         }
-        (report.longest_wait, report.is_slow) = (3600 * SECOND, true);
+        (report.longest_wait, report.slow_link) = (3600 * SECOND, Some(u32::MAX));
     }
 
     /// Reverses the sum, and makes it as long as its origins have earned since they were last named.
@@ -175,7 +175,7 @@ fn alter(chain: &Chain, message: &mut Message, change: impl Fn(i32) -> i32) {
             Remainder::Whole(rest) | Remainder::Beyond { rest, .. } => {
                 (seal.outward_len(chain.layout()), rest, None)
             }
-            Remainder::Withheld => return,
+            Remainder::Withheld | Remainder::Overtaking => return,
         },
         Message::Merged { fragment, change, .. } => {
             (chain.layout().change_len(*fragment), change, None)

@@ -128,7 +128,7 @@ impl Guard {
             cx.effects.reject(child, Rejection::Forbidden("a leaf that reports for others"));
         }
         let longest_wait = report.longest_wait.min(2 * our_wait + LEAF_MAY_TRAIL);
-        Report { rows, longest_wait, is_slow: report.is_slow, ..Report::default() }
+        Report { rows, longest_wait, slow_link: report.slow_link, ..Report::default() }
     }
 
     /// The leader is told of a leaf that uses a parent other than its sponsor.

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use crate::config::{MAX_BACKLOG, NOMINAL_BITS, SWEEPS_BETWEEN_SNAPSHOTS};
+use crate::config::{
+    MAX_BACKLOG, MAX_OVERTAKING, NOMINAL_BITS, SWEEPS_BETWEEN_SNAPSHOTS, VECTORS_PER_SNAPSHOT,
+};
 use crate::io::effects::Effects;
 use crate::relay::sums::Open;
 use crate::state::replica::{Replica, Sealed};
@@ -15,7 +17,7 @@ use crate::timers::{
 };
 use crate::{
     Chain, EdgeId, FragmentId, Layout, Link, MS, Message, Micros, Packed, Remainder, Report, Round,
-    SECOND, Schedule, Seal, StationId, Vector,
+    RoundParams, SECOND, Schedule, Seal, StationId, Vector,
 };
 
 /// The far end of a connection that came in.
@@ -61,6 +63,8 @@ pub(crate) struct Child {
     is_spared: bool,
     /// When the snapshot that is on its way was sent.
     snapshot_at: Option<Micros>,
+    /// How many more seals may overtake that snapshot. None may once anything else is in their way.
+    may_overtake: u32,
     /// No snapshot goes before this.
     rests_until: Micros,
 }
@@ -92,6 +96,10 @@ impl Guest {
         }
     }
 
+    fn has_slow_link(&self) -> bool {
+        self.child.as_ref().is_some_and(|child| child.report.slow_link.is_some())
+    }
+
     /// The schedule by which the guest's parcels would be in time for `ours`.
     pub fn schedule(&self, ours: Schedule, layout: &Layout, link_mbit: f32) -> Option<Schedule> {
         // Rounds are long when links are slow, and the first parcel on an edge would then always be late.
@@ -110,7 +118,8 @@ impl Guest {
         // A missed round costs one commit latency. Leaving early enough for any stall would cost more, every time.
         let rounds = if layout.is_split() { 9 } else { 3 };
         let most = self.ping_delays.quantile(0.25).max(self.ping_delays.lately())?
-            + MAX_JITTER_MARGIN.max(rounds * ours.period);
+            + MAX_JITTER_MARGIN.max(rounds * ours.period)
+            + if self.has_slow_link() { most_extra } else { 0 };
         let delay = self.ping_delays.allowance()?.max(parcel).min(most);
         // A rarer delay, such as a step that refreshes the preconditioner, need not be allowed for at each hop.
         // A late parcel is passed on at once, so all the margins on its way count.
@@ -139,6 +148,7 @@ impl Child {
             in_step: false,
             is_spared: false,
             snapshot_at: None,
+            may_overtake: 0,
             rests_until: Micros::MIN,
         }
     }
@@ -174,6 +184,7 @@ impl Child {
                 let (seal, metadata) = (chain.head()?.clone(), Box::new(chain.metadata().clone()));
                 effects.require(chain.verify())?;
                 (self.next, self.needy_at) = (seal.round + 1, Some(now));
+                self.may_overtake = 0;
                 return Some(Message::Metadata { edge, seal, metadata });
             };
             let remainder = || match is_worth_merging(&sealed.seal, chain) {
@@ -186,10 +197,12 @@ impl Child {
         if !idle || self.next != chain.round() + 1 {
             return None;
         }
-        // Seals wait behind a snapshot. With one after another, a slow station would hear no verdicts.
-        if let Some(sent_at) = self.snapshot_at.take().filter(|_| self.report.is_slow) {
-            let sweep = Micros::from(chain.head()?.period_us) * Micros::from(layout.fragments);
-            self.rests_until = now + (now - sent_at).min(SWEEPS_BETWEEN_SNAPSHOTS * sweep);
+        self.may_overtake = 0;
+        // A slow link gets a rest between snapshots.
+        let sweep = || Some(Micros::from(chain.head()?.period_us) * Micros::from(layout.fragments));
+        if let Some(sent_at) = self.snapshot_at.take().filter(|_| self.report.slow_link.is_some()) {
+            let sweep = sweep()?;
+            self.rests_until = now + (now - sent_at).clamp(sweep, SWEEPS_BETWEEN_SNAPSHOTS * sweep);
         }
         // A link that is too slow for all the fragments takes them in turn.
         let (&fragment, &have) = self.behind.iter().min_by_key(|(_, have)| **have)?;
@@ -207,6 +220,21 @@ impl Child {
                 return None;
             }
             self.snapshot_at = Some(now);
+            // One that would be stale on arrival is not sent. The last vector goes in its place, only
+            // so that the child finds out when its link has recovered.
+            if let Some(time) = self.report.slow_link
+                && let Some(RoundParams { staleness_bound, .. }) = chain.latest_round_params()
+                && Micros::from(time) * VECTORS_PER_SNAPSHOT / sweep()?
+                    > Micros::from(staleness_bound)
+                && let Some(last) = replica.recall(chain.round())
+            {
+                self.behind.insert(fragment, have);
+                let (seal, remainder) = (last.seal.clone(), Remainder::Whole(last.packed()));
+                return Some(Message::Sealed { edge, sent_at: now, seal, remainder });
+            }
+            // A seal that overtakes leaves its fragment behind, and another one may be current.
+            let is_worth_it = self.report.slow_link.is_some() || !layout.is_split();
+            self.may_overtake = if is_worth_it { MAX_OVERTAKING } else { 0 };
             let tensors =
                 effects.require(replica.current(chain, fragment)?.tensors(layout, fragment))?;
             return Some(Message::Snapshot { edge, fragment, tensors });
@@ -227,9 +255,16 @@ impl Child {
     ) -> Message {
         let of_no_use = self.behind.contains_key(&chain.layout().fragment_of(self.next));
         self.next = self.next + 1;
-        let remainder = if of_no_use || self.is_spared { Remainder::Withheld } else { remainder() };
+        let remainder = if self.may_overtake > 0 {
+            self.may_overtake -= 1;
+            Remainder::Overtaking
+        } else if of_no_use || self.is_spared {
+            Remainder::Withheld
+        } else {
+            remainder()
+        };
         // It will take nothing from Raft until it has that fragment, and its request may be long on the way.
-        if matches!(remainder, Remainder::Withheld) {
+        if matches!(remainder, Remainder::Withheld | Remainder::Overtaking) {
             self.needy_at = Some(now);
         }
         Message::Sealed { edge: self.edge, sent_at: now, seal: sealed.seal.clone(), remainder }
@@ -286,13 +321,17 @@ impl Children {
             child.queued_at =
                 queued.then_some(now).or(child.queued_at.filter(|at| now - at < SEALS_ONLY_FOR));
             let is_talking = now - guest.heard_at < 3 * PING_INTERVAL;
-            waiting += usize::from((queued || child.report.is_slow) && is_talking);
+            waiting += usize::from((queued || child.report.slow_link.is_some()) && is_talking);
             children += 1;
         }
         let is_choked = waiting >= 2 && 2 * waiting > children;
         for (id, child) in self.iter_mut() {
+            if effects.backlog(Link::In(id)) != 1 {
+                child.may_overtake = 0;
+            }
             let is_busy = effects.backlog(Link::In(id)) > 0 || child.queued_at.is_some();
-            child.is_spared = child.report.is_slow && is_busy && !is_choked && !child.has_entries;
+            child.is_spared =
+                child.report.slow_link.is_some() && is_busy && !is_choked && !child.has_entries;
         }
         (children, is_choked)
     }

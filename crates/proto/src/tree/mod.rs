@@ -266,7 +266,8 @@ impl Tree {
             deserted: self.uplink.deserted().map(|relay| (relay, cx.me)).into_iter().collect(),
             longest_wait: origin.wait(),
             // A relay needs its sums until it has let its children go.
-            is_slow: self.congestion.is_slow() && relay.is_childless(),
+            slow_link: (self.congestion.is_slow() && relay.is_childless())
+                .then(|| u32::try_from(self.congestion.gauge.seal_time()).unwrap_or(u32::MAX)),
             ..guard.report(cx, chain)
         };
         relay.present_children(cx).for_each(|child| report.merge(&child.report));

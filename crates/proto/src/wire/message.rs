@@ -77,7 +77,7 @@ pub enum Message {
         /// The round that the child's copy has reached, if it has one.
         have: Option<Round>,
     },
-    /// From a parent: a fragment's state as of the seals sent before this message.
+    /// From a parent: a fragment's state as of the seals sent before this message. Later ones may overtake it.
     Snapshot {
         /// The edge.
         edge: EdgeId,
@@ -165,6 +165,8 @@ pub enum Remainder {
     /// Nothing, because the child has said that its copy of this fragment is behind, or that its link
     /// cannot keep up.
     Withheld,
+    /// Nothing, and the seal goes on the control lane, past a snapshot that is slow to cross the link.
+    Overtaking,
 }
 
 /// A request for a [`Heartbeat`].
@@ -193,8 +195,9 @@ pub struct Report {
     pub work: WorkReport,
     /// The longest that any station waits between a round's close and its seal.
     pub longest_wait: Micros,
-    /// Whether the sender's own link cannot bring a round's sum within the round. It goes no further.
-    pub is_slow: bool,
+    /// If the sender's own link cannot bring a round's vector within the round, the microseconds that one
+    /// takes. It goes no further than the parent.
+    pub slow_link: Option<u32>,
 }
 
 /// A station's account of itself, for a station that is or might become its child.
@@ -285,6 +288,7 @@ impl Message {
             | Message::WantOptimiser(_)
             | Message::Epoch(_)
             | Message::Telemetry(_) => Lane::Control,
+            Message::Sealed { remainder: Remainder::Overtaking, .. } => Lane::Control,
             Message::Council(message) if !message.is_bulk() => Lane::Control,
             _ => Lane::Bulk,
         }

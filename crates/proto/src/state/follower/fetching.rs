@@ -17,7 +17,12 @@ impl Follower {
     ) -> Result<(), Rejection> {
         let Some(mark) = self.unmet_mark(id)? else { return Ok(()) };
         let fragment = Fragment::from_tensors(mark.round, tensors, self.chain.layout(), id);
-        let fragment = fragment.filter(|fragment| fragment.digest == mark.state);
+        let overtaken = std::mem::take(&mut self.overtaken).into_iter().filter(|(of, _)| *of == id);
+        let mut marks = [mark].into_iter().chain(overtaken.map(|(_, mark)| mark));
+        let fragment = fragment.and_then(|fragment| {
+            let Mark { round, .. } = marks.find(|mark| mark.state == fragment.digest)?;
+            Some(Fragment { round, ..fragment })
+        });
         self.take(cx, id, fragment.ok_or(Rejection::Mismatch("the metadata' digest of the state"))?)
     }
 

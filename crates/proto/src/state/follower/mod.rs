@@ -6,12 +6,13 @@
 mod fetching;
 mod history;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use relaywood_optim::Params;
 
 use self::history::Divergence;
+use crate::config::MAX_OVERTAKING;
 use crate::io::context::{Context, Place};
 use crate::state::flips::flipped_params;
 use crate::state::replay::{Failure, Proposal, Replay, Replayed, Route};
@@ -20,7 +21,8 @@ use crate::state::storage::{Saved, Storage};
 use crate::timers::SPLIT_PATIENCE;
 use crate::{
     Amendment, Chain, Corruption, Digest, Entry, Event, Flip, FragmentId, Genesis, Halt, Link,
-    Message, Micros, Packed, Rejection, Remainder, Round, SECOND, Seal, StationId, Ticket, Vector,
+    Mark, Message, Micros, Packed, Rejection, Remainder, Round, SECOND, Seal, StationId, Ticket,
+    Vector,
 };
 
 /// What the follower has to tell the other roles.
@@ -83,6 +85,8 @@ pub(crate) struct Follower {
     progress_at: Micros,
     /// The fragments that the present parent has been asked for.
     asked: BTreeSet<FragmentId>,
+    /// The marks that overtaking seals have replaced. A snapshot that is on its way is as of one of them.
+    overtaken: VecDeque<(FragmentId, Mark)>,
     /// The last signed seal that did not replay.
     refused_seal: Option<Digest>,
     /// The epoch that the far end of each connection has announced. Silence means the first.
@@ -116,6 +120,7 @@ impl Follower {
             applied_at: cx.now,
             progress_at: cx.now,
             asked: BTreeSet::new(),
+            overtaken: VecDeque::new(),
             refused_seal: None,
             epochs: BTreeMap::new(),
         }
@@ -201,6 +206,11 @@ impl Follower {
         }
         if round < next && !self.replica.awaits(round) {
             return Ok(None);
+        }
+        if remainder == Remainder::Overtaking && round == next {
+            let id = self.chain.layout().fragment_of(round);
+            self.overtaken.push_front((id, self.chain.metadata().marks[id.index()]));
+            self.overtaken.truncate(MAX_OVERTAKING as usize);
         }
         let sum = match remainder {
             Remainder::Whole(packed) => Some(self.unpack(&seal, packed)?),
@@ -355,6 +365,7 @@ impl Follower {
 
     pub fn on_new_parent(&mut self) {
         self.asked.clear();
+        self.overtaken.clear();
     }
 
     /// The model goes, to make room for the copy that a restart reads.

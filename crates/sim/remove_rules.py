@@ -110,7 +110,7 @@ class Copy:
 def probes(last_time: Probe | None, seeds: int) -> list[Probe]:
     """Where to look, cheapest first. A seed's course changes with the protocol, so one may miss."""
     tests = [*sorted(ROOT.glob("crates/proto/tests/*.rs")), *sorted(SIM.glob("tests/*.rs"))]
-    files = [path.stem for path in tests if path.stem != "seeds"] + [UNIT_TESTS]
+    files = [UNIT_TESTS, *(path.stem for path in tests if path.stem != "seeds")]
     is_gone = last_time and last_time[0] == "test" and last_time[1] not in files
     return [
         *([last_time] if last_time and not is_gone else []),

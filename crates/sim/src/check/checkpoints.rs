@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use relaywood_proto::{Event, File, Micros, SECOND, StationId};
 
 use super::{Checked, Checker, require};
-use crate::{Happening, Phase, Record, Scenario};
+use crate::{Happening, Harm, Phase, Record, Scenario};
 
 pub(super) const PROMISE: &str = "checkpoints";
 /// A file is saved every ten seconds at most, so a change may wait this long on any disk.
@@ -16,6 +16,8 @@ const LAPS: u64 = 3;
 #[derive(Default)]
 struct Disk {
     saves: u64,
+    /// Until when a write may hang. A later fault can let other files past it.
+    hangs_until: Micros,
     /// The files that have changed since they were saved: when they first did, and `saves` at the time.
     changed: BTreeMap<File, (Micros, u64)>,
 }
@@ -45,6 +47,11 @@ impl Checker for Checkpoints {
                 disk.changed.remove(&file);
                 return Ok(());
             }
+            Happening::Struck(Harm::SlowDisk, until) => {
+                let disk = self.disks.entry(station).or_default();
+                disk.hangs_until = disk.hangs_until.max(until);
+                return Ok(());
+            }
             Happening::Event(Event::Applied { .. }) => File::Metadata,
             Happening::Event(Event::Stepped { round, .. }) => {
                 File::Fragment(record.layout.fragment_of(*round))
@@ -57,7 +64,8 @@ impl Checker for Checkpoints {
         let disk = self.disks.entry(station).or_default();
         let (since, saves_then) = *disk.changed.entry(file).or_insert((record.now, disk.saves));
         let laps = (disk.saves - saves_then) / u64::from(record.layout.fragments + 1);
-        let excused_until = if laps < LAPS { since.max(self.unsteady_at) } else { since };
+        let excused_until =
+            if laps < LAPS { since.max(self.unsteady_at) } else { since.max(disk.hangs_until) };
         require!(
             record.now - excused_until <= PATIENCE,
             "station {station} has not saved its {file:?} for {} s",

@@ -41,6 +41,7 @@ Each of these came out of sweeps of 40,000 to 100,000 seeds.
 - **That a member which stores nothing is absent.** After a pause of all three, the leader took a vote away at once, and then died (24904119).
 - **That a seat without a vote is always inside the council.** New seats had been serving as witnesses, and several seeds stalled without them. It is so only while it is silent.
 - **That a member can always fetch the seal that changed the count.** Its only holder may be the station that it demoted (24903642). The member now takes that as proof that its own entry committed.
+- **That an empty disk may count towards a bare majority.** A wiped member, a wiped witness and an absent leader then used one term twice (74701026). It takes a majority of logs.
 
 ## Other stalls that were mended
 
@@ -65,3 +66,6 @@ Each of these came out of sweeps of 40,000 to 100,000 seeds.
 A run used to be counted as waiting for its operator on the strength of having stopped, and an excused run ended at its fork. Now the wait must follow from what the
 faults took, the operator then acts as the docs say, and the run must go on under every checker. After a fork, no station may drop an update without halting. An operator's command no
 longer turns the check of stable seals off.
+
+Going on past forks found one real fault. A station compared only the last update that it had let go, which both histories may have, and dropped earlier ones in
+silence (ending 74901035). It now compares all since its start.

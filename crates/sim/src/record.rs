@@ -234,6 +234,10 @@ impl Record {
         self.tally.waited = 1;
     }
 
+    pub(crate) fn has_waited(&self) -> bool {
+        self.tally.waited > 0
+    }
+
     /// The run in numbers.
     pub fn tally(&self) -> Tally {
         let abandoned = self.abandoned().count() as u64;

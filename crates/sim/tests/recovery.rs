@@ -1,8 +1,11 @@
 //! States from which a cluster once failed to recover. Random seeds found them, and these tests aim at
 //! them. `journal/what-the-simulator-found.md` has the stories.
 
-use relaywood_proto::{Amendment, MS, Micros, SECOND, StationId, Trust};
-use relaywood_sim::{Fault, Harm, Loss, Operator, Scenario, Target, World};
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use relaywood_proto::{Amendment, MS, Message, Micros, SECOND, StationId, Trust};
+use relaywood_sim::{Fault, Happening, Harm, Loss, Operator, Scenario, Target, World};
 
 const CALM_AT: Micros = 20 * SECOND;
 const RESTART: Harm = Harm::Crash { loss: Loss::Unsynced, silent: false };
@@ -190,4 +193,24 @@ fn a_demoted_station_that_alone_has_the_newest_model_hands_it_over() {
     let tally =
         finished(Scenario { operator, reckless: true, ..cluster(6, 3, faults) }).record().tally();
     assert_eq!((tally.abandoned, tally.waited, tally.beyond_promises), (0, 0, 0));
+}
+
+/// A station that has restarted waits until the leader's horizon of that moment has passed. A neighbour that
+/// is cut off must not pass its own off as that.
+#[test]
+fn a_horizon_is_told_with_its_true_age() {
+    let mut scenario = cluster(6, 1, vec![fault(5_000, 15_000, &[3, 4, 5], CUT_OFF)]);
+    scenario.settings.min_diameter = 8;
+    let (mut world, ages) = (World::new(scenario), Rc::new(RefCell::new(Vec::new())));
+    world.run_until(10 * SECOND).unwrap();
+    let told = ages.clone();
+    world.watch(move |_, station, what| {
+        if let Happening::Sent { message: Message::Heartbeat(heartbeat), .. } = what
+            && station.0 >= 3
+        {
+            told.borrow_mut().extend(heartbeat.horizon.map(|(_, age)| age));
+        }
+    });
+    world.run_until(14 * SECOND).unwrap();
+    assert!(ages.borrow().iter().min() > Some(&(4_900 * MS)), "{ages:?}");
 }

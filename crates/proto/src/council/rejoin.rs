@@ -167,7 +167,8 @@ impl Inquiry {
         // Empty disks and absent members can be made up for only by stations outside the council.
         let suffices = match self.witnesses.are_none() {
             true => answers.len() == voters.len() && logs >= majority,
-            false => answers.len() >= majority && voters.iter().all(is_counted_or_silent),
+            false if answers.len() == voters.len().max(1) => true,
+            false => logs >= majority && voters.iter().all(is_counted_or_silent),
         };
         let highest = answers.into_iter().max_by_key(|standing| standing.last).cloned();
         let highest = highest.filter(|_| suffices || logs > majority && has_waited);

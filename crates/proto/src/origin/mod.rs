@@ -21,11 +21,12 @@ use crate::guard::Guard;
 use crate::io::context::{Context, Place};
 use crate::relay::sums::{Sum, Sums};
 use crate::state::follower::Follower;
+use crate::state::ledger::Released;
 use crate::timers::FIRST_STEP_WAIT;
 use crate::wire::ids::{micros, seconds};
 use crate::{
     Chain, Entry, Flush, FragmentId, Heartbeat, Incarnation, Micros, Round, RoundParams, Ticket,
-    UpdateId, Vector, View,
+    Vector, View,
 };
 
 /// The greatest norm of any update, in quantisation steps, so that no value overflows.
@@ -83,7 +84,7 @@ impl Origin {
     }
 
     /// The last update that has been let go, because its seal was stable.
-    pub fn released(&self) -> Option<UpdateId> {
+    pub fn released(&self) -> &Released {
         self.outbox.released()
     }
 

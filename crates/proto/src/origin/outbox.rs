@@ -17,6 +17,7 @@ use crate::config::{
 use crate::io::effects::Effects;
 use crate::relay::sums::Sum;
 use crate::state::flips::flipped;
+use crate::state::ledger::Released;
 use crate::{
     Chain, Corruption, Digest, Entry, Event, File, Flush, FragmentId, Halt, Incarnation, Layout,
     Round, StationId, Ticket, Update, UpdateId, Vector, Verdict, Weighting, encode,
@@ -61,7 +62,8 @@ pub(crate) struct Outbox {
     /// The ballot of the last seal that has been settled with.
     ballot: u64,
     /// The last update that has been let go.
-    released: Option<UpdateId>,
+    last_released: Option<UpdateId>,
+    released: Released,
     /// The size of the updates that wait or are kept.
     waiting_bytes: usize,
     settled_bytes: usize,
@@ -105,7 +107,8 @@ impl Outbox {
             saving_for: None,
             kept: VecDeque::new(),
             ballot: 0,
-            released: None,
+            last_released: None,
+            released: Released::default(),
             waiting_bytes: 0,
             settled_bytes: 0,
         };
@@ -116,7 +119,10 @@ impl Outbox {
                     outbox.waiting_bytes += size(&update);
                     outbox.waiting.push_back((update, State::Ready));
                 }
-                Ok(Record::Released(id)) => outbox.released = Some(id),
+                Ok(Record::Released(id)) => {
+                    outbox.last_released = Some(id);
+                    outbox.released.before_start.note(id);
+                }
                 Ok(_) => {}
                 Err(_) => effects.halt(Halt::Undecodable(File::Outbox)),
             }
@@ -146,8 +152,8 @@ impl Outbox {
         self.waiting.is_empty() && self.kept.is_empty()
     }
 
-    pub fn released(&self) -> Option<UpdateId> {
-        self.released
+    pub fn released(&self) -> &Released {
+        &self.released
     }
 
     pub fn has_room(&self, layout: &Layout) -> bool {
@@ -296,6 +302,10 @@ impl Outbox {
                 *state = State::Ready;
             }
         }
+        // The operator has accepted the loss of some.
+        if !chain.metadata().ledger.includes(&self.released.since_start) {
+            self.released.since_start = Default::default();
+        }
         for kept in std::mem::take(&mut self.kept).into_iter().rev() {
             match chain.metadata().ledger.contains(kept.update.id) {
                 true => self.kept.push_front(kept),
@@ -350,7 +360,8 @@ impl Outbox {
         let stable = self.kept.iter().take_while(|kept| kept.by <= chain.stable()).count();
         for Kept { update, outcome, .. } in self.kept.drain(..stable) {
             effects.event(Event::Settled { id: update.id, outcome });
-            self.released = Some(update.id);
+            self.last_released = Some(update.id);
+            self.released.since_start.note(update.id);
             self.waiting_bytes -= size(&update);
             self.settled_bytes += size(&update).max(LEAST_SETTLED_BYTES);
         }
@@ -364,7 +375,7 @@ impl Outbox {
                 effects.require(verified(update, None, chain.layout().len(update.fragment)));
             }
             let records =
-                held.cloned().map(Record::Update).chain(self.released.map(Record::Released));
+                held.cloned().map(Record::Update).chain(self.last_released.map(Record::Released));
             effects.replace(File::Outbox, records.map(|record| encode(&record).into()).collect());
         }
     }

@@ -155,6 +155,15 @@ impl Child {
 
     pub fn want(&mut self, fragment: FragmentId, have: Option<Round>) {
         self.behind.insert(fragment, have);
+        // It takes nothing more from Raft for now, and what we send must match its metadata.
+        self.resend_last_seal();
+    }
+
+    /// Has the last seal sent after all, if it was left to Raft. That shows up any earlier gap too.
+    fn resend_last_seal(&mut self) {
+        if std::mem::take(&mut self.by_raft) {
+            self.next = Round(self.next.0 - 1);
+        }
     }
 
     fn is_needy(&self, now: Micros) -> bool {
@@ -385,7 +394,7 @@ impl Children {
     /// waiting for that very member.
     pub fn take_over_from_raft(&mut self, still_knows: impl Fn(StationId) -> bool) {
         for (_, child) in self.iter_mut().filter(|(id, child)| child.by_raft && !still_knows(*id)) {
-            (child.by_raft, child.next) = (false, Round(child.next.0 - 1));
+            child.resend_last_seal();
         }
     }
 

@@ -40,7 +40,20 @@ pub struct Ledger {
     accounts: Vec<Account>,
 }
 
+/// The updates that an origin has let go, and so could not offer again.
+#[derive(Default)]
+pub(crate) struct Released {
+    /// The last before this start. The log keeps no more.
+    pub before_start: Ledger,
+    pub since_start: Ledger,
+}
+
 impl Ledger {
+    /// Notes an update, whatever became of it.
+    pub(crate) fn note(&mut self, id: UpdateId) {
+        self.record(Round(0), Entry { id, verdict: Verdict::Full });
+    }
+
     /// The account of an origin, if anything from it has been sealed.
     pub fn account(&self, origin: StationId) -> Option<&Account> {
         self.accounts.get(origin.index()).filter(|account| !account.spans.is_empty())

@@ -16,6 +16,8 @@ pub struct Bounded {
     update_bytes: usize,
     fragment_bytes: usize,
     metadata_bytes: usize,
+    /// What the gaps in the ledger may add while a backlog of minutes drains: one for each fragment and station.
+    gap_bytes: usize,
     seal_bytes: usize,
 }
 
@@ -32,13 +34,14 @@ impl Bounded {
             metadata_bytes: 2048
                 + 512 * stations
                 + 96 * layout.fragments.saturating_sub(3) as usize,
+            gap_bytes: 15 * layout.fragments as usize * stations,
             seal_bytes: 400 + vector_bytes + 2 * stations,
         }
     }
 }
 
 impl Checker for Bounded {
-    fn see(&mut self, _: &Record, station: StationId, what: &Happening) -> Checked {
+    fn see(&mut self, record: &Record, station: StationId, what: &Happening) -> Checked {
         match *what {
             Happening::Sent { link, bytes, backlog, .. } => {
                 require!(
@@ -54,6 +57,7 @@ impl Checker for Bounded {
                         MAX_RECORDS * self.seal_bytes + self.metadata_bytes
                     }
                     File::Promise => 16,
+                    File::Metadata if record.has_waited() => self.metadata_bytes + self.gap_bytes,
                     File::Metadata => self.metadata_bytes,
                     File::Fragment(_) => self.fragment_bytes,
                 };

@@ -11,12 +11,21 @@ const PROMISE: &str = "close";
 #[derive(Default)]
 pub struct Close {
     finish_commanded: bool,
+    /// Members that lost the closing seal with their disks, when more were lost than the council bears.
+    have_forgotten: Vec<StationId>,
 }
 
 impl Checker for Close {
     fn see(&mut self, record: &Record, station: StationId, what: &Happening) -> Checked {
+        if record.undrained.is_none() {
+            self.have_forgotten.clear();
+        } else if matches!(what, Happening::DiskLost(_)) && record.branches.is_overrun {
+            self.have_forgotten.extend(record.has_sat(station).then_some(station));
+        }
         if let Happening::Event(Event::Accepted(update)) = what {
-            let is_late = record.undrained.is_some() && record.is_owed_to(station);
+            let is_late = record.undrained.is_some()
+                && record.is_owed_to(station)
+                && !self.have_forgotten.contains(&station);
             require!(!is_late, "{} was accepted after the close", update.id);
         }
         for amendment in record.fresh_seal().iter().flat_map(|sealed| &sealed.seal.amendments) {

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use relaywood_proto::{Event, Node, StationId, UpdateId};
+use relaywood_proto::{Event, Flip, Node, StationId, UpdateId};
 
 use super::{Checked, Checker, require};
 use crate::{Happening, Record};
@@ -25,6 +25,8 @@ impl Checker for Forks {
             Happening::Event(Event::Settled { id, .. }) => {
                 self.settled.entry(station).or_default().1.push(*id)
             }
+            // Its ledger is no guide until it has found that out, and restarted.
+            Happening::Flipped(Flip::Ledger, _) => drop(self.jumped.remove(&station)),
             Happening::Event(Event::Restored { .. }) => drop(self.jumped.insert(station)),
             _ => {}
         }

@@ -14,10 +14,11 @@
 use super::{Change, Follower};
 use crate::config::MAX_BACKLOG;
 use crate::io::context::{Context, Place};
+use crate::state::ledger::Released;
 use crate::timers::SPLIT_PATIENCE;
 use crate::{
     Chain, Event, Halt, Heartbeat, Link, Message, Micros, Rejection, SECOND, Seal, SealedMetadata,
-    StationId, UpdateId,
+    StationId,
 };
 
 /// A sign that the run may have gone on without our last seals.
@@ -58,13 +59,13 @@ impl Follower {
         }
     }
 
-    /// Metadata of our epoch has come. `released` is the last update that our origin has let go.
+    /// Metadata of our epoch has come. `released` is what our origin has let go.
     pub fn handle_metadata(
         &mut self,
         cx: &mut Context,
         peer: StationId,
         theirs: SealedMetadata,
-        released: Option<UpdateId>,
+        released: &Released,
     ) -> Result<Option<Change>, Rejection> {
         if theirs.seal.round <= self.chain.round() && !self.is_outranked_by(&theirs.seal) {
             return Ok(None);
@@ -99,7 +100,7 @@ impl Follower {
         place: Place,
         peer: StationId,
         metadata: SealedMetadata,
-        released: Option<UpdateId>,
+        released: &Released,
     ) -> Result<Option<Change>, Rejection> {
         let (theirs, ours) = (&metadata.metadata.admin, &self.chain.metadata().admin);
         if theirs.epoch() > ours.epoch() {
@@ -121,7 +122,7 @@ impl Follower {
         &mut self,
         cx: &mut Context,
         start: SealedMetadata,
-        released: Option<UpdateId>,
+        released: &Released,
     ) -> Result<Option<Change>, Rejection> {
         let founding = start.metadata.council == [cx.me];
         if founding && (start.seal.round != self.chain.round() || !self.is_whole()) {
@@ -153,15 +154,15 @@ impl Follower {
         cx: &mut Context,
         peer: StationId,
         theirs: SealedMetadata,
-        released: Option<UpdateId>,
+        released: &Released,
     ) -> Result<Option<Change>, Rejection> {
         let round = self.chain.round();
         // Seals that are not on our disk yet have not been counted towards anything.
         let counted = self.durable_round().unwrap_or_default().max(self.chain.stable());
         let is_later = theirs.seal.term > self.chain.term();
-        // A later ballot was vouched for, so it has all that can ever become stable of ours. But we hold
+        // A later term was vouched for, so it has all that can ever become stable of ours. But we hold
         // no model while we fetch its own, so the stations that have it get time to make it stable first.
-        let is_outvoted = theirs.seal.ballot() > self.chain.ballot()
+        let is_outvoted = is_later
             && theirs.seal.round >= self.chain.stable()
             && self.chain.roster().may_relay(peer)
             && cx.now - self.applied_at > SPLIT_PATIENCE;
@@ -181,10 +182,11 @@ impl Follower {
         Ok(Some(Change::Abandoned))
     }
 
-    /// Whether the last update that our origin has `released` is in our history, and not in theirs.
-    fn would_lose(&self, released: Option<UpdateId>, theirs: &SealedMetadata) -> bool {
+    /// Whether what our origin has `released` is in our history, and not in theirs.
+    fn would_lose(&self, released: &Released, theirs: &SealedMetadata) -> bool {
         let ours = &self.chain.metadata().ledger;
-        released.is_some_and(|id| ours.contains(id) && !theirs.metadata.ledger.contains(id))
+        let lacks = |part| ours.includes(part) && !theirs.metadata.ledger.includes(part);
+        [&released.before_start, &released.since_start].into_iter().any(lacks)
     }
 
     /// A peer's seals go further than ours, but they are of an earlier term, so it is the one that must
@@ -205,7 +207,7 @@ impl Follower {
         cx: &mut Context,
         from: Option<StationId>,
         theirs: SealedMetadata,
-        released: Option<UpdateId>,
+        released: &Released,
     ) -> Result<Option<Change>, Rejection> {
         theirs.check(self.chain.metadata(), &*cx.keys)?;
         let is_accepted = theirs.metadata.admin.loss_accepted_in > self.epoch();

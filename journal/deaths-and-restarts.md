@@ -52,6 +52,7 @@ Each of these came out of sweeps of 40,000 to 100,000 seeds.
 | Two orphans took each other for parent in every round trip, and flooded a third with pings (880004014) | A second cycle in a row earns a back-off |
 | Only a demoted station had the newest model. This was nine of the thirteen stalls after many lost disks in one sweep | It lends the model while it has no parent |
 | The only stations with the newest seals were backing off from slow links, for up to four minutes (44503440) | An orphan serves regardless |
+| A witness whose model trailed its metadata claimed the metadata's term for it, and so seemed to be ahead (84405657) | If that model is no newer than the stable round, it claims only that |
 | The leader's clock jumped, every row looked old, and a liar's came first and set the clip (34202551) | It waits afresh for a trusted station's norm |
 
 ## Checkers that were wrong

@@ -50,8 +50,10 @@ fn testimony(follower: &Follower, promise: &Promise) -> Testimony {
     let reached = follower.reached().filter(|round| is_ours && *round > Round(0));
     let (term, round) = chain.metadata().absent.changed_in;
     let sealed = reached.map(|round| Progress { term: chain.term(), round }).unwrap_or_default();
+    // A model that trails is of no particular term, and `stable` speaks for it if it is no newer than that.
+    let is_covered = sealed.round <= chain.stable() && sealed.round < chain.round();
     Testimony {
-        sealed,
+        sealed: if is_covered { Progress::default() } else { sealed },
         stable: chain.stable(),
         // Metadata alone has made nothing stable, and the council may have no way to get its model.
         recounted: Progress { term, round }.min(sealed),

@@ -85,7 +85,8 @@ A leader works each step out twice, so that [a flipped bit](flipped-bits.md) nev
 would then have fetched the leader's copy. The two now run side by side, on two cores.
 
 Raft's file was rewritten every 32 rounds, and reached back to the oldest checkpoint. At 385 fragments that is 360 MB every few seconds, by arithmetic. On this stream the sums are of no use after a restart,
-so the file is now cut where the log of seals has the changes, and once a sweep.
+so the file is now cut where the log of seals has the changes, and rewritten once a sweep. At first only a sweep more stayed in memory. With rounds of 20 ms that was a second, so
+a member that lagged for longer lost its optimiser's state. The outside check showed restarts after a chain of resignations, and ten seconds are now kept at least.
 
 ## Measured
 

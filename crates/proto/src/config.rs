@@ -111,6 +111,8 @@ pub(crate) const SPARED_REVIEWS: u32 = 10;
 pub(crate) const FED_AHEAD: u64 = 32;
 /// About how many bytes of the council's entries are checked for flipped bits at a time.
 pub(crate) const SCRUB_BYTES: usize = 1 << 20;
+/// However short the rounds, no more entries than this are kept for their age alone.
+pub(crate) const MOST_KEPT_FOR_TIME: u64 = 1024;
 /// A member with this many entries that it cannot drop takes no more.
 pub(crate) const MAX_ENTRIES: usize = 1 << 14;
 /// The partly trusted stations may together count for this many times their expected share.

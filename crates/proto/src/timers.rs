@@ -50,6 +50,8 @@ pub(crate) const SEAL_BATCH_TIME: Micros = SECOND;
 
 // The council.
 
+/// On the coarse stream, the council's log reaches back at least this long.
+pub(crate) const KEPT_ENTRIES_TIME: Micros = 10 * SECOND;
 /// How long a member waits for another to send the optimiser's state, beyond what the links need.
 pub(crate) const KEEPER_PATIENCE: Micros = 2 * SECOND;
 /// How long it waits before it asks again, after an answer that brought none.

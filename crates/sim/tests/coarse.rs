@@ -153,3 +153,18 @@ fn a_link_that_cannot_carry_every_change_keeps_its_station_a_few_sweeps_behind_a
         );
     }
 }
+
+#[test]
+fn a_member_that_pauses_for_seconds_of_short_rounds_keeps_its_optimiser() {
+    let faults = vec![fault(8, 13, Target::Follower, Harm::Pause)];
+    let mut scenario = Scenario { faults, calm_at: 1000 * SECOND, ..Scenario::quiet(6, 1) };
+    scenario.use_coarse_stream();
+    (scenario.settings.council_size, scenario.settings.round_ms) = (Some(3), Some(20));
+    let mut world = World::new(scenario);
+    world.run_until(7 * SECOND).unwrap();
+    world.watch(|_, _, what| {
+        assert!(!matches!(what, Happening::Sent { message: Message::WantOptimiser(_), .. }));
+    });
+    world.run_until(20 * SECOND).unwrap();
+    assert!(world.record().council().iter().all(|id| world.node(*id).unwrap().status().voting));
+}

@@ -63,8 +63,9 @@ pub use self::wire::CouncilMessage;
 use self::wire::{Base, Body, Entry, Purpose, RaftMessage};
 pub(crate) use self::wire::{Progress, Testimony};
 use self::writes::Writes;
-use crate::config::MAX_ENTRIES;
+use crate::config::{MAX_ENTRIES, MOST_KEPT_FOR_TIME};
 use crate::io::effects::Effects;
+use crate::timers::KEPT_ENTRIES_TIME;
 use crate::{Chain, Corruption, File, Halt, Link, Message, Micros, Round, StationId};
 
 /// What the council needs to know of the rest of the node.
@@ -349,16 +350,18 @@ impl Council {
     /// Drops the entries that a restart no longer needs.
     ///
     /// On the coarse stream that is as soon as the log of seals has their changes, since the optimiser's
-    /// state is not saved. A sweep more stays in memory, for members that are behind. The file is then
-    /// short whenever it is rewritten, and a large model's is rewritten once a sweep.
+    /// state is not saved. A sweep more, and some seconds at least, stay in memory: a member that is further
+    /// behind loses that state. The file is short whenever it is rewritten, which is once in that span.
     fn compact(&mut self, around: &Circumstances, effects: &mut Effects) {
         let covered = around.durable.max(around.logged);
         let Some(covered) = covered.filter(|round| *round > self.retained + 32) else { return };
         let older = std::mem::replace(&mut self.retained, covered);
-        let sweep = u64::from(around.logged.map_or(0, |_| around.chain.layout().fragments));
+        let period = around.chain.head().map_or(1, |seal| Micros::from(seal.period_us.max(1)));
+        let lately = ((KEPT_ENTRIES_TIME / period) as u64).min(MOST_KEPT_FOR_TIME);
+        let spare = around.logged.map_or(0, |_| lately.max(around.chain.layout().fragments.into()));
         let index = self.delivered.min(self.raft.applied_index());
-        self.raft.log_mut().compact(index, Round(older.0.saturating_sub(sweep)));
-        if sweep == 0 || older.0 / sweep < covered.0 / sweep {
+        self.raft.log_mut().compact(index, Round(older.0.saturating_sub(spare)));
+        if spare == 0 || older.0 / spare < covered.0 / spare {
             self.log().compacted(index, older).rewrite(effects);
         }
     }

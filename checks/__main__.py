@@ -9,7 +9,7 @@ from pathlib import Path
 
 from . import machine, rehearsal, safety, speed, task, trainer
 from .gather import Gatherer
-from .plan import Plan, draw_stations, load_faults
+from .plan import PASSES, Plan, draw_plan, load_faults
 from .run import Run
 
 SHOWN_BREACHES = 5
@@ -27,16 +27,10 @@ def parser() -> argparse.ArgumentParser:
         return each
 
     plan = command("plan", "fix the stations and the limits", "plan")
+    plan.add_argument("workload", choices=PASSES["workloads"])
+    plan.add_argument("schedule", choices=PASSES["schedules"])
     plan.add_argument("machines", nargs="+", metavar="HOST:PORT:SITE", help="PORT is the first")
-    plan.add_argument("--per-machine", type=int, default=40)
-    plan.add_argument("--steps-per-s", type=float, nargs=2, default=[1.2, 16])
-    plan.add_argument("--duration-s", type=int, default=390)
     plan.add_argument("--seed", type=int, default=1)
-    plan.add_argument("--norm-bound", type=float, default=3.0)
-    plan.add_argument("--staleness-bound", type=int, default=64)
-    plan.add_argument("--refuse-after", type=int, default=200)
-    plan.add_argument("--delivery-s", type=float, default=4.4)
-    plan.add_argument("--repair-s", type=float, default=5.9)
     here = ("plan", "machine", "disk", "safe")
     command("enrol", "make a machine's stations, and their cards", *here, "cards")
     command("found", "found the run from all the cards", "plan", "cards", "operator")
@@ -50,7 +44,7 @@ def parser() -> argparse.ArgumentParser:
     judge.add_argument("evidence", type=Path, nargs="+")
     small = command("rehearse", "do it all with 12 stations on this machine", "out")
     for each in (plan, small):
-        each.add_argument("--python", choices=["torch", "native"], default="torch")
+        each.add_argument("--python", choices=["torch", "arrays"], default="torch")
     command("train", "one Python trainer; `run` starts these", "plan", "station", "folder", "diary")
     return top
 
@@ -58,9 +52,7 @@ def parser() -> argparse.ArgumentParser:
 def make_plan(a: argparse.Namespace) -> Plan:
     places = [text.rsplit(":", 2) for text in a.machines]
     places = [(host, int(port), int(site)) for host, port, site in places]
-    stations = draw_stations(places, a.per_machine, a.steps_per_s, a.python, a.seed)
-    limits = (a.norm_bound, a.staleness_bound, a.refuse_after, a.delivery_s, a.repair_s)
-    return Plan(a.seed, a.duration_s, len(places), stations, *limits)
+    return draw_plan(a.workload, a.schedule, places, a.python, a.seed)
 
 
 def judge(run: Run) -> int:

@@ -20,6 +20,8 @@ import urllib.request
 from dataclasses import dataclass
 from pathlib import Path
 
+from relaywood import arrays
+
 from . import task
 from .plan import Plan, Station
 
@@ -187,12 +189,13 @@ class Witness:
 
 def found(plan: Plan, relaywood: str, cards: Path, operator: Path) -> None:
     """The operator's part. Ids are given in the order of the cards, the fully trusted first."""
-    weights, start = task.first_weights(plan.seed), cards / "start.safetensors"
-    task.save(weights, start, {"relaywood": json.dumps(task.describe(weights))})
+    start = cards / "start.safetensors"
+    arrays.save(task.first_weights(plan), arrays.SGD(task.RATE), start)
     command = [relaywood, "found", operator]
     command += [cards / f"{s.name}.toml" for s in plan.stations if s.trusted]
     if partly := [cards / f"{s.name}.toml" for s in plan.stations if not s.trusted]:
         command += ["--partly-trusted", *partly]
     command += ["--weights", start, "--duration", f"{plan.duration_s:.0f}s"]
+    command += ["--stream", plan.stream]
     command += ["--norm-bound", str(plan.norm_bound), "--refuse-after", str(plan.refuse_after)]
     subprocess.run([*command, "--staleness-bound", str(plan.staleness_bound)], check=True)

@@ -5,16 +5,18 @@ from __future__ import annotations
 import json
 import math
 import random
-from dataclasses import asdict, dataclass, field
+import tomllib
+from dataclasses import asdict, dataclass, field, replace
 from pathlib import Path
 
 #: Faults in which a machine's stations do not run.
 STOPPED = {"kill", "power", "pause", "replace"}
 #: Faults under which the docs let a station's updates, and their arrival at it, be delayed.
-AWAY = STOPPED | {"cut", "one-way"}
+AWAY = STOPPED | {"cut", "one-way", "slow-link"}
 #: Faults that may put off an update's acceptance, but not its delivery.
 BAD_DISK = {"slow-disk", "full-disk"}
 KINDS = AWAY | BAD_DISK | {"skew"}
+PASSES = tomllib.loads(Path(__file__).with_name("passes.toml").read_text())
 
 
 @dataclass(frozen=True)
@@ -29,10 +31,12 @@ class Station:
     link_mbit: float
     steps_per_s: float
     trusted: bool
-    #: "builtin" for `relaywood run`, or a class of `trainer.py`: "torch" or "native".
+    #: "builtin" for `relaywood run`, or a class of `trainer.py`: "torch" or "arrays".
     client: str
     #: Whether its trainer submits absurd gradients for part of the run.
     wild: bool
+    #: Whether its trainer submits one made-up vector, over and over.
+    pushes: bool = False
 
     @property
     def name(self) -> str:
@@ -53,6 +57,15 @@ class Plan:
     #: The limit on delivery in calm, and what each start or end of a fault adds to it.
     delivery_s: float
     repair_s: float
+    #: "full" or "coarse".
+    stream: str
+    #: The network's inputs, hidden layers and classes.
+    widths: list[int]
+
+    @property
+    def ids(self) -> list[Station]:
+        """The stations in the order of their ids: the fully trusted come first."""
+        return sorted(self.stations, key=lambda station: not station.trusted)
 
     def on(self, machine: int) -> list[Station]:
         return [station for station in self.stations if station.machine == machine]
@@ -93,6 +106,19 @@ class Fault:
 
 def load_faults(path: Path) -> list[Fault]:
     return [Fault(**each) for each in json.loads(path.read_text())]
+
+
+def draw_plan(
+    workload: str, schedule: str, places: list[tuple[str, int, int]], python: str, seed: int
+) -> Plan:
+    """The plan for one of the passes in `passes.toml`."""
+    settings, faults = dict(PASSES["workloads"][workload]), PASSES["schedules"][schedule]
+    count, speeds = settings.pop("per_machine"), settings.pop("steps_per_s")
+    stations = draw_stations(places, count, speeds, python, seed)
+    leaves = [s for s in stations if not (s.trusted or s.wild) and s.machine > 0]
+    for leaf in leaves[: faults.get("pushers", 0)]:
+        stations[leaf.number] = replace(leaf, client=python, pushes=True)
+    return Plan(seed, faults["duration_s"], len(places), stations, **settings)
 
 
 def draw_stations(

@@ -55,7 +55,7 @@ def _plan(python: str) -> Plan:
         for at, station in enumerate(stations):
             port = stack.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1]
             stations[at] = replace(station, address=station.address and f"127.0.0.1:{port}")
-    return Plan(1, DURATION_S, MACHINES, stations, 3.0, 32, 96, delivery_s=4.4, repair_s=5.9)
+    return Plan(1, DURATION_S, MACHINES, stations, 3.0, 32, 96, 4.4, 5.9, "full", [24, 64, 64, 12])
 
 
 def _strike(machines: list[machine.Machine], invitation: Path) -> list[Fault]:

@@ -9,7 +9,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from functools import cached_property
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -122,6 +122,16 @@ class Run:
         """The seals that the run kept, by round."""
         kept = (line for line in self.lines if not self.is_abandoned(line))
         return {line["round"]: line for line in sorted(kept, key=lambda s: s["round"])}
+
+    @cached_property
+    def fragments(self) -> int:
+        return 1 + max((seal["fragment"] for seal in self.seals.values()), default=0)
+
+    def amendments(self, kind: str) -> Iterator[tuple[int, Any]]:
+        """The round and the contents of each amendment of one kind."""
+        for number, seal in self.seals.items():
+            found = (each for each in seal["amendments"] if isinstance(each, dict))
+            yield from ((number, each[kind]) for each in found if kind in each)
 
     @cached_property
     def _first_round_of_term(self) -> dict[int, int]:

@@ -2,8 +2,9 @@
 
 from __future__ import annotations
 
-from bisect import bisect_left
+from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
+from collections.abc import Iterator
 from itertools import accumulate
 
 from .run import Finding, Run, Update, manifest
@@ -200,11 +201,10 @@ def _just_before_power_cut(run: Run, update: Update) -> bool:
 def staleness(run: Run) -> Finding:
     """Every verdict follows from the base and backlog at acceptance, and the operator's limits."""
     found, plan = Finding(), run.plan
-    fragments = 1 + max((seal["fragment"] for seal in run.seals.values()), default=0)
     oldest = Counter()
     for name, verdict in run.verdicts.items():
         if update := run.updates.get(name):
-            sweeps = (verdict.round - update.base) // fragments
+            sweeps = (verdict.round - update.base) // run.fragments
             age = max(sweeps, update.backlog)
             due = "down_weighted" if age <= plan.refuse_after else "refused", age
             due = ("full", None) if age <= plan.staleness_bound else due
@@ -222,13 +222,12 @@ def backlogs(run: Run) -> Finding:
     Two steps and a second are allowed for work that was under way then.
     """
     found, plan, deciding = Finding(), run.plan, 0
-    fragments = 1 + max(seal["fragment"] for seal in run.seals.values())
-    sweep_s = fragments * min(seal["period_us"] for seal in run.seals.values()) / 1e6
+    sweep_s = run.fragments * min(seal["period_us"] for seal in run.seals.values()) / 1e6
     for story, station, arrivals in zip(run.stories, plan.stations, run.arrivals, strict=True):
         logged_s = [story["metadata"][0][0], *sorted(update[1] for update in story["accepted"])]
         for name, at_s, base, *_ in story["accepted"]:
             backlog, verdict = run.updates[name].backlog, run.verdicts.get(name)
-            if verdict and backlog > (verdict.round - base) // fragments:
+            if verdict and backlog > (verdict.round - base) // run.fragments:
                 since_s = logged_s[max(0, bisect_left(logged_s, min(arrivals[base], at_s)) - 1)]
                 most = (at_s - since_s + 2 / station.steps_per_s + 1) / sweep_s
                 breach = f"{name} claims a backlog of {backlog}, and had time for {most:.0f}"
@@ -306,12 +305,12 @@ def _was_unsynced(run: Run, story: dict, name: str) -> bool:
 
 
 def norm_bound(run: Run) -> Finding:
-    """No round moves a model beyond the bound: by a station's measure, or between two reads by a
-    trainer. Reads with k rounds between them may differ by k bounds, or by one if k is 0."""
+    """No round moves the sealed weights by over half of the bound, by a station's measure. A
+    trainer's reads with k rounds between them may differ by k bounds, or by one if k is 0."""
     found, bound = Finding(), run.plan.norm_bound * (1 + 1e-5)
     steps = [moved for story in run.stories for moved in story["stepped"]]
-    reads = [(s["number"], *read) for s in run.stories for read in run.diary(s, "read")]
-    found.breaches += [f"a step moved {m}" for m in steps if m is None or not m <= bound]
+    reads = [(story["number"], *read) for story in run.stories for read in _reads(run, story)]
+    found.breaches += [f"a step moved {m}" for m in steps if m is None or not m <= bound / 2]
     for station, rounds, moved in reads:
         is_within = moved <= bound * max(1, abs(rounds))
         found.require(is_within, f"station {station}'s trainer saw {moved} in {rounds} rounds")
@@ -323,6 +322,40 @@ def norm_bound(run: Run) -> Finding:
         "largest_read": max((moved for _, _, moved in reads), default=0),
         "wild_gradients": sum(1 for story in run.stories for _ in run.diary(story, "wild")),
     }
+    return found
+
+
+def _reads(run: Run, story: dict) -> Iterator[tuple[int, float]]:
+    """For each of a trainer's reads, the rounds since the one before, and the distance.
+
+    `status().round` is that of the stalest fragment. Others may catch up before it, so with several
+    the count runs from that round to the newest seal that the station has.
+    """
+    for entry in (e for life in story["lives"] for e in life["diary"] if e[1] == "read"):
+        at_s, _, rounds, moved, since = entry
+        if run.fragments > 1:
+            newest = bisect_right(run.arrivals[story["number"]], at_s) - 1
+            rounds = max(rounds, newest - since)
+        yield rounds, moved
+
+
+def stream(run: Run) -> Finding:
+    """The run is on the stream that its operator chose. On the coarse one, a fragment's optimiser
+    is fresh only at its first step, and is restarted only at a new leader's first step with it."""
+    found, is_coarse = Finding(), run.plan.stream == "coarse"
+    last_term, restarts = {}, Counter()
+    for number, seal in run.seals.items():
+        coarse, fragment, term = seal.get("coarse"), seal["fragment"], seal["term"]
+        if seal["step"]:
+            found.require(bool(coarse) == is_coarse, f"round {number} is on the other stream")
+        if seal["step"] and coarse:
+            allowed = ["kept", "restarted"] if last_term.get(fragment) != term else ["kept"]
+            allowed += [] if fragment in last_term else ["fresh"]
+            breach = f"round {number}'s optimiser is {coarse['start']}"
+            found.require(coarse["start"] in allowed, breach)
+            last_term[fragment] = term
+            restarts.update([term] * (coarse["start"] == "restarted"))
+    found.figures = {"fragments": run.fragments, "optimisers_restarted_by_term": restarts}
     return found
 
 
@@ -369,8 +402,8 @@ def no_crashes(run: Run) -> Finding:
             is_right = exits == [0] if life is story["lives"][-1] else exits in ([], [-9])
             found.require(is_right, f"{who} exited with {exits}: {life['log'][-200:]}")
         found.breaches += [f"{who}: {error}" for error in story["errors"]]
-    for number, seal in run.seals.items():
-        found.require("Quarantine" not in str(seal["amendments"]), f"round {number} quarantines")
+    for number, accused in run.amendments("Quarantine"):
+        found.require(run.plan.ids[accused].pushes, f"round {number} quarantines id {accused}")
     found.figures = {
         "starts": sum(len(story["lives"]) for story in run.stories),
         "rejections": Counter(f["reason"] for s in run.stories for _, f in s["rejected"]),
@@ -390,6 +423,7 @@ CHECKS = [
     refusals_visible,
     metadata_kept,
     norm_bound,
+    stream,
     identical_models,
     offices,
     no_crashes,

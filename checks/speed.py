@@ -16,6 +16,8 @@ ROUND_S = 0.1
 LEAST_SEALED = 0.8
 #: A station that is cut off logs about once a second, until 256 updates wait. Both have a margin.
 CUT_OFF_WAIT_S, SHORT_BACKLOG = 2.0, 200
+#: A station says that it is unwell when nothing has become stable for this long.
+UNSTABLE_S = 30.0
 
 
 def _recovered_s(run: Run, fault: Fault) -> float:
@@ -37,6 +39,8 @@ def delivery(run: Run) -> Finding:
     """
     found, plan, arrivals = Finding(), run.plan, run.arrivals
     names = [name for name, u in run.updates.items() if u.at_s and name in run.verdicts]
+    # A quarantine holds back the offender's own updates, and nobody else's.
+    names = [name for name in names if not plan.stations[run.updates[name].station].pushes]
     accepted = np.array([run.updates[name].at_s for name in names])
     origins = np.array([run.machine_of(run.updates[name].station) for name in names])
     rounds = np.array([run.verdicts[name].round for name in names])
@@ -185,9 +189,11 @@ def sealed_pace(run: Run) -> Finding:
     ]
     origins, times = np.array(sealed).T
     for fault in run.faults:
-        spared = [s for s in _spared(run, fault, AWAY | BAD_DISK) if not run.plan.stations[s].wild]
+        others = (run.plan.stations[s] for s in _spared(run, fault, AWAY | BAD_DISK))
+        others = [station for station in others if not (station.wild or station.pushes)]
+        spared = [station.number for station in others]
         begin_s, end_s = fault.begin_s + run.plan.repair_s, min(fault.end_s, times.max())
-        allowed_per_s = sum(min(run.plan.stations[s].steps_per_s, 1 / ROUND_S) for s in spared)
+        allowed_per_s = sum(min(s.steps_per_s * run.fragments, 1 / ROUND_S) for s in others)
         if spared and end_s - begin_s > 10 * ROUND_S:
             count = (np.isin(origins, spared) & (begin_s <= times) & (times < end_s)).sum()
             share = float(count / allowed_per_s / (end_s - begin_s))
@@ -266,13 +272,59 @@ def health(run: Run) -> Finding:
     return found
 
 
+def stability(run: Run) -> Finding:
+    """While seals come, some become stable, so that receipts are given.
+
+    Machines that stay away may hold that up until they have ceased to count.
+    """
+    found, first_had_s = Finding(), run.arrivals.min(axis=0)
+    firsts = {seal["stable"]: number for number, seal in reversed(run.seals.items())}
+    marks_s = sorted(first_had_s[[*firsts.values(), max(run.seals)]])
+    waits_s = np.diff(marks_s)
+    for at_s, wait_s in zip(marks_s, waits_s, strict=False):
+        breach = f"nothing became stable for {wait_s:.1f} s from t={at_s - marks_s[0]:.1f} s"
+        found.require(wait_s <= UNSTABLE_S, breach)
+    found.figures = {
+        "longest_wait_s": round(waits_s.max(initial=0), 1),
+        "most_absent": max((len(absent) for _, absent in run.amendments("Absent")), default=0),
+    }
+    return found
+
+
+def restarts(run: Run) -> Finding:
+    """When every machine that is left has been stopped, sealing resumes once they are back, whoever
+    else stays dead. `repair` cannot see that, since it excuses them all while they catch up."""
+    found, first_had_s = Finding(), run.arrivals.min(axis=0)
+    stops = [fault for fault in run.faults if fault.kind in STOPPED]
+    for fault in stops:
+        down = {m for f in stops if f.begin_s <= fault.begin_s < f.end_s for m in f.machines}
+        if len(down) == run.plan.machines:
+            wait_s = first_had_s[first_had_s > fault.end_s].min(initial=np.inf) - fault.end_s
+            found.figures[fault.name] = round(wait_s, 1)
+            limit_s = _recovered_s(run, fault) - fault.end_s + run.plan.repair_s
+            found.require(wait_s <= limit_s, f"no seal for {wait_s:.1f} s after {fault.name}")
+    return found
+
+
+def pushers(run: Run) -> Finding:
+    """A partly trusted station that keeps pushing the model one way is quarantined."""
+    found, first_had_s = Finding(), run.arrivals.min(axis=0)
+    for number, station in enumerate(run.plan.ids):
+        if station.pushes:
+            rounds = [at for at, accused in run.amendments("Quarantine") if accused == number]
+            found.require(bool(rounds), f"station {station.number} pushed, and was let be")
+            found.figures[station.name] = [round(first_had_s[at] - first_had_s[1]) for at in rounds]
+    return found
+
+
 def faults_bit(run: Run) -> Finding:
     """A check of the test itself: each fault left its mark, and hit the leader if it was meant to.
 
     A slow disk leaves no sure mark.
     """
-    found, arrivals = Finding(), run.arrivals
+    found, arrivals, first_had_s = Finding(), run.arrivals, run.arrivals.min(axis=0)
     for fault in run.faults:
+        is_during = (fault.begin_s < first_had_s) & (first_had_s < fault.end_s)
         found.require(not fault.aimed or _hit(run, fault)["leader"], f"{fault.name} missed its aim")
         for machine in fault.machines:
             numbers = [station.number for station in run.plan.on(machine)]
@@ -282,6 +334,7 @@ def faults_bit(run: Run) -> Finding:
                 "slow-disk": True,
                 "full-disk": any(story["trouble"] for story in stories),
                 "skew": all(story["skewed"] for story in stories),
+                "slow-link": (times - first_had_s)[:, is_during].max(initial=0) > ONSET_S,
             }
             was_deaf = not (abs(times - middle_s) < fault.length_s / 8).any()
             found.require(
@@ -313,6 +366,9 @@ CHECKS = [
     acceptance,
     keeps_logging,
     health,
+    stability,
+    restarts,
+    pushers,
     faults_bit,
     accuracy,
 ]

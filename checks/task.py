@@ -12,7 +12,6 @@ from safetensors.numpy import load_file, save_file
 
 from .plan import Plan
 
-WIDTHS = [24, 64, 64, 12]
 BATCH = 32
 #: The rate that the operator tells the run. The baseline searches for its own.
 RATE = 0.1
@@ -32,9 +31,9 @@ class Task:
     def __init__(self, plan: Plan) -> None:
         self.plan = plan
         rng = np.random.default_rng([plan.seed, 0])
-        classes = WIDTHS[-1]
+        classes = plan.widths[-1]
         self.centres = rng.normal(size=(classes, BLOBS, 7))
-        self.sensors = rng.normal(size=(7, WIDTHS[0])) / 3
+        self.sensors = rng.normal(size=(7, plan.widths[0])) / 3
         own = math.ceil(classes / plan.machines) + 1
         self.shares = np.full((plan.machines, classes), 0.1 / classes)
         for machine in range(plan.machines):
@@ -45,7 +44,8 @@ class Task:
         rng = np.random.default_rng([self.plan.seed, 1, stream])
         y = rng.choice(len(shares), rows, p=shares)
         causes = self.centres[y, rng.integers(BLOBS, size=rows)] + 0.5 * rng.normal(size=(rows, 7))
-        x = 1.5 * np.tanh(causes @ self.sensors) + 0.15 * rng.normal(size=(rows, WIDTHS[0]))
+        x = 1.5 * np.tanh(causes @ self.sensors)
+        x += 0.15 * rng.normal(size=x.shape)
         return {"x": x.astype(np.float32), "y": y.astype(np.int64)}
 
     def shard(self, number: int) -> Weights:
@@ -59,25 +59,18 @@ class Task:
         return 100 * float(np.mean((logits.argmax(1) == test["y"]) & np.isfinite(logits).all(1)))
 
 
-def first_weights(seed: int) -> Weights:
+def first_weights(plan: Plan) -> Weights:
     """In order of name, which is the order of a run's flat list."""
-    rng, weights = np.random.default_rng([seed, 2]), {}
-    for k, (inputs, outputs) in enumerate(pairwise(WIDTHS)):
+    rng, weights = np.random.default_rng([plan.seed, 2]), {}
+    for k, (inputs, outputs) in enumerate(pairwise(plan.widths)):
         weights[f"layers.{k}.bias"] = np.zeros(outputs, np.float32)
         matrix = rng.normal(size=(outputs, inputs)) / math.sqrt(inputs)
         weights[f"layers.{k}.weight"] = matrix.astype(np.float32)
     return weights
 
 
-def describe(weights: Weights) -> dict:
-    """The model and its optimizer, as `relaywood.save` describes them to `relaywood found`."""
-    tensors = [{"name": name, "shape": w.shape, "aliases": []} for name, w in weights.items()]
-    notes = {"the optimizer": "SGD", "lr": f"{RATE:g}", "momentum": "0.9", "weight_decay": "0"}
-    return {"tensors": tensors, "notes": notes, "rate": {"sgd": RATE}}
-
-
-def save(tensors: Weights, path: Path, notes: dict[str, str] | None = None) -> None:
-    save_file(tensors, path, notes)
+def save(tensors: Weights, path: Path) -> None:
+    save_file(tensors, path)
 
 
 def load(path: Path) -> Weights:
@@ -85,10 +78,10 @@ def load(path: Path) -> Weights:
 
 
 def _forward(weights: Weights, x: np.ndarray) -> list[np.ndarray]:
-    outputs = [x]
-    for k in range(len(WIDTHS) - 1):
+    outputs, layers = [x], len(weights) // 2
+    for k in range(layers):
         output = outputs[-1] @ weights[f"layers.{k}.weight"].T + weights[f"layers.{k}.bias"]
-        outputs.append(np.maximum(output, 0) if k < len(WIDTHS) - 2 else output)
+        outputs.append(np.maximum(output, 0) if k < layers - 1 else output)
     return outputs
 
 
@@ -120,7 +113,7 @@ def baseline(plan: Plan) -> dict:
     @cache
     def score(rate: float, decay: float) -> float:
         with np.errstate(all="ignore"):
-            accuracy = task.accuracy(_train(x, y, steps, rate, decay, plan.seed))
+            accuracy = task.accuracy(_train(x, y, steps, rate, decay, plan))
         tried.append({"rate": rate, "decay": decay, "accuracy": accuracy})
         return accuracy
 
@@ -132,9 +125,9 @@ def baseline(plan: Plan) -> dict:
     return max(tried, key=lambda each: each["accuracy"]) | {"steps": steps, "tried": tried}
 
 
-def _train(x, y, steps: int, rate: float, decay: float, seed: int) -> Weights:
+def _train(x, y, steps: int, rate: float, decay: float, plan: Plan) -> Weights:
     """Nesterov momentum, with a warm-up and a cosine. Every station gives one minibatch a step."""
-    rng, weights = np.random.default_rng([seed, 3]), first_weights(seed)
+    rng, weights = np.random.default_rng([plan.seed, 3]), first_weights(plan)
     velocity = {name: np.zeros_like(w) for name, w in weights.items()}
     stations = np.arange(len(x)).repeat(BATCH)
     for step in range(steps):

@@ -256,12 +256,46 @@ def test_an_old_disk_excuses_the_lines_since_the_last_sync(run: Run) -> None:
 
 @caught_by(safety.norm_bound, "a step moved")
 def a_step_is_too_long(run):
-    run.stories[0]["stepped"].append(run.plan.norm_bound * 1.01)
+    run.stories[0]["stepped"].append(run.plan.norm_bound / 2 * 1.01)
 
 
 @caught_by(safety.norm_bound, "trainer saw")
 def a_trainer_reads_a_nan(run):
-    trainer_diary(run).append([0, "read", 1, float("nan")])
+    trainer_diary(run).append([0, "read", 1, float("nan"), 0])
+
+
+@caught_by(safety.norm_bound, "in 3 rounds")
+def a_fragment_catches_up_further_than_the_seals_could_take_it(run):
+    busy_seal(run)["fragment"] = 1
+    for life in (life for story in run.stories for life in story["lives"]):
+        life["diary"] = []
+    metadata = run.stories[-1]["metadata"]
+    at_s, newest = metadata[-1][0], run.lines[metadata[-1][2]]["round"]
+    trainer_diary(run).append([at_s, "read", 0, 3.01 * run.plan.norm_bound, newest - 3])
+
+
+def make_coarse(run: Run) -> list[dict]:
+    """Tells the run as if it had been on the coarse stream, and gives the seals that have a step."""
+    run.plan, steps = replace(run.plan, stream="coarse"), [s for s in run.lines if s["step"]]
+    for seal in steps:
+        seal["coarse"] = {"start": "kept"}
+    return sorted(steps, key=lambda seal: seal["round"])
+
+
+@caught_by(safety.stream, "the other stream")
+def the_run_ignores_the_choice_of_stream(run):
+    run.plan = replace(run.plan, stream="coarse")
+
+
+@caught_by(safety.stream, "optimiser is restarted")
+def a_leader_drops_the_optimiser_in_office(run):
+    first, second, *_ = make_coarse(run)
+    second |= {"term": first["term"], "coarse": {"start": "restarted"}}
+
+
+@caught_by(safety.stream, "optimiser is fresh")
+def a_restart_of_the_optimiser_is_hidden(run):
+    make_coarse(run)[-1]["coarse"]["start"] = "fresh"
 
 
 @caught_by(safety.identical_models, "differ")
@@ -288,6 +322,30 @@ def a_partly_trusted_station_relays(run):
 @caught_by(safety.no_crashes, "exited")
 def a_station_crashes_before_it_is_killed(run):
     run.stories[0]["lives"][0]["notes"].append([0, "exit", 101])
+
+
+@caught_by(safety.no_crashes, "quarantines id 3")
+def an_honest_station_is_quarantined(run):
+    busy_seal(run)["amendments"].append({"Quarantine": 3})
+
+
+@caught_by(speed.pushers, "pushed, and was let be")
+def a_pusher_goes_free(run):
+    run.plan.stations[0] = replace(run.plan.stations[0], pushes=True)
+
+
+@caught_by(speed.stability, "nothing became stable")
+def seals_come_and_none_is_stable(run):
+    for seal in run.lines:
+        seal["stable"] = 0
+    for line in (line for story in run.stories for line in story["metadata"]):
+        line[0] += speed.UNSTABLE_S * (line[0] > run.faults[0].begin_s)
+
+
+@caught_by(speed.restarts, "after the blackout")
+def the_survivors_wait_for_the_dead(run):
+    run.faults.append(Fault("the deaths", "power", [0, 1], 0, 100))
+    run.faults.append(Fault("the blackout", "power", [2, 3], 50, 55))
 
 
 @caught_by(speed.delivery, "overdue")
@@ -369,6 +427,11 @@ def an_alarm_never_ends(run):
 def a_cut_lets_seals_through(run):
     at_s = next(at_s for at_s, event, _ in run.stories[0]["metadata"] if event == "applied")
     run.faults.append(Fault("the cut", "cut", [0], at_s - 5, at_s + 5))
+
+
+@caught_by(speed.faults_bit, "the trickle left no mark")
+def a_slow_link_delays_nothing(run):
+    run.faults.append(Fault("the trickle", "slow-link", [0], 0, 15))
 
 
 @caught_by(speed.faults_bit, "the flood left no mark")

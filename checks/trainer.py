@@ -3,16 +3,15 @@
 from __future__ import annotations
 
 import hashlib
-import importlib.machinery
-import importlib.util
 import json
 import math
 import time
 import warnings
-from itertools import pairwise
 from pathlib import Path
 
 import numpy as np
+
+import relaywood
 
 from . import task
 from .plan import Plan, Station
@@ -21,6 +20,8 @@ from .plan import Plan, Station
 POLL_S = 0.02
 #: The part of the run in which a wild trainer sends gradients that are huge, or not numbers.
 WILD = (0.1, 0.2)
+#: A trainer that pushes sends a vector this many times as long as its gradient.
+PUSH = 3
 
 
 class Torch:
@@ -29,12 +30,10 @@ class Torch:
     def __init__(self, folder: Path, first: task.Weights, rows: int) -> None:
         import torch
 
-        import relaywood
-
         torch.set_num_threads(1)
         self._model = torch.nn.Module()
-        widths = pairwise(task.WIDTHS)
-        self._model.layers = torch.nn.ModuleList(torch.nn.Linear(*pair) for pair in widths)
+        shapes = (w.shape[::-1] for w in first.values() if w.ndim == 2)
+        self._model.layers = torch.nn.ModuleList(torch.nn.Linear(*shape) for shape in shapes)
         sgd = torch.optim.SGD(self._model.parameters(), lr=task.RATE, momentum=0.9)
         self._optimizer = relaywood.Optimizer(self._model, sgd, folder)
         self.weights = {name: self._model.get_parameter(name).detach().numpy() for name in first}
@@ -59,44 +58,28 @@ class Torch:
         self._optimizer.finish()
 
 
-class Native:
-    """The same on the package's native module alone, for machines that have no room for torch."""
+class Arrays:
+    """The same on `relaywood.arrays`, for machines that have no room for torch."""
 
     def __init__(self, folder: Path, first: task.Weights, rows: int) -> None:
-        package = importlib.util.find_spec("relaywood").submodule_search_locations
-        spec = importlib.machinery.PathFinder.find_spec("relaywood._native", package)
-        native = importlib.util.module_from_spec(spec)
-        spec.loader.exec_module(native)
-        self.weights = first
-        self._arrays = [w.reshape(-1) for w in first.values()]
-        self._station = native.Station(folder, json.dumps(task.describe(first)), self._arrays)
-        self._station.set_rows(rows)
-        while not (reading := self._station.read(self._arrays)):
-            time.sleep(POLL_S)
-        self._reading = reading
+        self._station = relaywood.arrays.Station(first, relaywood.arrays.SGD(task.RATE), folder)
+        self.weights = self._station.weights
 
     def is_running(self) -> bool:
-        return not self._station.is_over()
+        return self._station.running
 
     def step(self, slopes: task.Weights, loss: float) -> None:
-        self._station.submit(self._reading, [slope.ravel() for slope in slopes.values()], loss)
-        self._reading = self._station.read(self._arrays)
+        with warnings.catch_warnings(action="ignore"):
+            self._station.step(slopes, loss=loss)
 
     def round(self) -> int:
-        return json.loads(self._station.status())["round"]
+        return self._station.status().round
 
     def receipts(self) -> list[tuple]:
-        entries = self._station.receipts()
-        return [("{}/{:08x}/{}".format(*update), *rest) for update, *rest in entries]
+        return [(str(r.update), r.state, r.round, r.age) for r in self._station.receipts()]
 
     def finish(self) -> None:
-        while not self._station.read_final(self._arrays):
-            time.sleep(POLL_S)
-        time.sleep(1)
-        deadline_s = time.monotonic() + 9
-        while json.loads(self._station.status())["children"] and time.monotonic() < deadline_s:
-            time.sleep(POLL_S)
-        self._station.stop()
+        self._station.finish()
 
 
 def flat(weights: task.Weights) -> np.ndarray:
@@ -110,8 +93,8 @@ def digest(weights: task.Weights) -> str:
 def train(plan: Plan, station: Station, folder: Path, diary: Path) -> None:
     """Steps at the station's pace until the run is over. The diary gets one JSON list a line."""
     data, rng = task.load(folder / "data.safetensors"), np.random.default_rng()
-    kind = {"torch": Torch, "native": Native}[station.client]
-    client = kind(folder, task.first_weights(plan.seed), len(data["y"]))
+    kind = {"torch": Torch, "arrays": Arrays}[station.client]
+    client = kind(folder, task.first_weights(plan), len(data["y"]))
     out = diary.open("a", buffering=1)
 
     def note(*fields) -> None:
@@ -123,6 +106,7 @@ def train(plan: Plan, station: Station, folder: Path, diary: Path) -> None:
 
     start_s = due_s = time.monotonic()
     read_after = None
+    push = {name: rng.normal(size=w.shape) for name, w in client.weights.items()}
     while client.is_running():
         rows = rng.integers(len(data["y"]), size=task.BATCH)
         slopes, loss = task.gradient(client.weights, data["x"][rows], data["y"][rows])
@@ -130,6 +114,9 @@ def train(plan: Plan, station: Station, folder: Path, diary: Path) -> None:
             factor = np.float32(rng.choice([1e9, -1e9, math.nan, math.inf]))
             slopes = {name: (slope + 1) * factor for name, slope in slopes.items()}
             note("wild")
+        if station.pushes:
+            factor = PUSH * np.linalg.norm(flat(slopes)) / np.linalg.norm(flat(push))
+            slopes = {name: factor * part for name, part in push.items()}
         due_s = max(due_s + 1 / station.steps_per_s, time.monotonic())
         while (left_s := due_s - time.monotonic()) > 0:
             collect()
@@ -138,7 +125,7 @@ def train(plan: Plan, station: Station, folder: Path, diary: Path) -> None:
         client.step(slopes, loss)
         if read_after is not None:
             moved = float(np.linalg.norm(flat(client.weights) - before))
-            note("read", client.round() - read_after, moved)
+            note("read", client.round() - read_after, moved, read_after)
         read_after = round_before
         collect()
     client.finish()

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from dataclasses import replace
 from itertools import pairwise
 
 import numpy as np
@@ -112,7 +113,7 @@ def repair(run: Run) -> Finding:
         found.require(silence_s <= run.plan.repair_s, f"{station}: no seal for {silence_s:.1f} s")
         longest_s = max(longest_s, silence_s)
     found.figures["longest_silence_s"] = round(longest_s, 3)
-    for fault in run.faults:
+    for fault in _until_blackouts(run):
         silences = []
         for station in _spared(run, fault, AWAY):
             times = arrivals[station]
@@ -120,6 +121,25 @@ def repair(run: Run) -> Finding:
             silences.append((times[1:][is_during] - times[:-1][is_during]).max(initial=0))
         found.figures[fault.name] = {"silence_s": _spread(np.array(silences))} | _hit(run, fault)
     return found
+
+
+def _blackouts(run: Run) -> list[Fault]:
+    """The faults that stopped every machine that still ran."""
+    stops = [fault for fault in run.faults if fault.kind in STOPPED]
+
+    def down(at_s: float) -> set[int]:
+        return {m for f in stops if f.begin_s <= at_s < f.end_s for m in f.machines}
+
+    return [fault for fault in stops if len(down(fault.begin_s)) == run.plan.machines]
+
+
+def _until_blackouts(run: Run) -> list[Fault]:
+    """The faults, each cut short at the next blackout, which would leave it no bystanders."""
+    ends_s = [blackout.begin_s - ONSET_S for blackout in _blackouts(run)]
+    return [
+        replace(fault, end_s=min([fault.end_s, *(s for s in ends_s if s > fault.begin_s)]))
+        for fault in run.faults
+    ]
 
 
 def _spared(run: Run, during: Fault, kinds: set[str]) -> list[int]:
@@ -157,7 +177,7 @@ def _hit(run: Run, fault: Fault) -> dict:
 def pace(run: Run) -> Finding:
     """Bystanders keep their pace in every fault, and so do its targets if they still run."""
     found = Finding()
-    for fault in run.faults:
+    for fault in _until_blackouts(run):
         shares, running = {}, _spared(run, fault, STOPPED)
         end_s = min(fault.end_s, run.training_end_s)
         for group, is_target in (("bystanders", False), ("targets", True)):
@@ -188,7 +208,7 @@ def sealed_pace(run: Run) -> Finding:
         if name in run.updates and verdict.kind != "refused"
     ]
     origins, times = np.array(sealed).T
-    for fault in run.faults:
+    for fault in _until_blackouts(run):
         others = (run.plan.stations[s] for s in _spared(run, fault, AWAY | BAD_DISK))
         others = [station for station in others if not (station.wild or station.pushes)]
         spared = [station.number for station in others]
@@ -295,14 +315,12 @@ def restarts(run: Run) -> Finding:
     """When every machine that is left has been stopped, sealing resumes once they are back, whoever
     else stays dead. `repair` cannot see that, since it excuses them all while they catch up."""
     found, first_had_s = Finding(), run.arrivals.min(axis=0)
-    stops = [fault for fault in run.faults if fault.kind in STOPPED]
-    for fault in stops:
-        down = {m for f in stops if f.begin_s <= fault.begin_s < f.end_s for m in f.machines}
-        if len(down) == run.plan.machines:
-            wait_s = first_had_s[first_had_s > fault.end_s].min(initial=np.inf) - fault.end_s
-            found.figures[fault.name] = round(wait_s, 1)
-            limit_s = _recovered_s(run, fault) - fault.end_s + run.plan.repair_s
-            found.require(wait_s <= limit_s, f"no seal for {wait_s:.1f} s after {fault.name}")
+    for fault in _blackouts(run):
+        wait_s = first_had_s[first_had_s > fault.end_s].min(initial=np.inf) - fault.end_s
+        found.figures[fault.name] = round(wait_s, 1)
+        # As long again as they were away, one repair for the stop, and one for the start.
+        limit_s = fault.length_s + 2 * run.plan.repair_s
+        found.require(wait_s <= limit_s, f"no seal for {wait_s:.1f} s after {fault.name}")
     return found
 
 

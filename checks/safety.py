@@ -259,7 +259,8 @@ def refusals_visible(run: Run) -> Finding:
             refused[n].round not in kept for n in refused.keys() & story["own_refusals_listed"]
         )
         shown = story["refusals_listed"]
-        found.require(shown == due, f"station {story['number']} shows {shown} of {due} refusals")
+        # It may show more, since refusals have a second copy. Each line was checked above.
+        found.require(shown >= due, f"station {story['number']} shows {shown} of {due} refusals")
     found.figures = {"refused": len(refused), "shown_at_origin": len(at_origins)}
     return found
 

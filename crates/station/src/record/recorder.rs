@@ -1,5 +1,6 @@
 //! Writing the record.
 
+use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use relaywood_proto::{
@@ -21,7 +22,10 @@ pub struct Recorder {
     all: Segments,
     /// The seals that refuse something, cut down to those entries, and this station's own refusals.
     refusals: Segments,
-    unsynced: Unsynced,
+    pub(super) unsynced: Unsynced,
+    /// Whether one of this station's own updates was refused since the last sync for that began.
+    has_new_refusal: bool,
+    pub(super) refusal_sync: Option<JoinHandle<()>>,
     layout: Layout,
     keeps_vectors: bool,
     keeps_heard: bool,
@@ -51,6 +55,8 @@ impl Recorder {
             all,
             refusals: segments(config.record.join(REFUSALS), refusals_limit),
             unsynced,
+            has_new_refusal: false,
+            refusal_sync: None,
             layout: config.genesis.settings.layout.clone(),
             keeps_vectors: config.record_vectors,
             keeps_heard: config.record_heard,
@@ -124,6 +130,7 @@ impl Recorder {
         match *event {
             Event::Settled { id, outcome: outcome @ Some((_, Verdict::Refused { .. })) } => {
                 self.refusals.push(&Fact::Settled { id, outcome });
+                self.has_new_refusal = true;
             }
             Event::Abandoned { stable } => self.refusals.push(&Fact::Abandoned { stable }),
             Event::Applied { ref seal, ref manifest, .. } => {
@@ -143,7 +150,19 @@ impl Recorder {
         if self.unwritten_len() == 0 {
             self.push_summaries();
         }
-        self.refusals.flush().and(self.all.flush())
+        self.refusals.flush().and(self.all.flush())?;
+        self.sync_own_refusals();
+        Ok(())
+    }
+
+    /// The outbox keeps no verdicts, so a power cut would leave the origin unable to list these.
+    /// If the sync fails, the next compaction of the outbox tries again, and reports it.
+    fn sync_own_refusals(&mut self) {
+        if self.has_new_refusal && self.refusal_sync.as_ref().is_none_or(JoinHandle::is_finished) {
+            let unsynced = self.unsynced.clone();
+            self.refusal_sync = thread::Builder::new().spawn(move || drop(unsynced.sync())).ok();
+            self.has_new_refusal = self.refusal_sync.is_none();
+        }
     }
 
     fn unwritten_len(&self) -> usize {

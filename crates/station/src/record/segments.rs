@@ -22,19 +22,29 @@ const MIN_SEGMENTS: u64 = 16;
 
 /// The files and folders that have changed since they were last synced. Any thread may sync them.
 #[derive(Clone, Default)]
-pub struct Unsynced(Arc<Mutex<BTreeSet<PathBuf>>>);
+pub struct Unsynced {
+    paths: Arc<Mutex<BTreeSet<PathBuf>>>,
+    /// Held during a sync, so that another does not return before that one's files are on disk.
+    syncing: Arc<Mutex<()>>,
+}
 
 impl Unsynced {
     fn add(&self, path: &Path) {
-        self.0.lock().insert(path.to_owned());
+        self.paths.lock().insert(path.to_owned());
+    }
+
+    #[cfg(test)]
+    pub fn is_empty(&self) -> bool {
+        self.paths.lock().is_empty()
     }
 
     pub fn sync(&self) -> Result<()> {
-        let mut paths = take(&mut *self.0.lock());
+        let _turn = self.syncing.lock();
+        let mut paths = take(&mut *self.paths.lock());
         while let Some(path) = paths.first().cloned() {
             match File::open(&path).and_then(|file| file.sync_all()) {
                 Err(error) if error.kind() != io::ErrorKind::NotFound => {
-                    self.0.lock().append(&mut paths);
+                    self.paths.lock().append(&mut paths);
                     return Err(Error::disk("sync", &path)(error));
                 }
                 _ => paths.remove(&path),

@@ -91,6 +91,21 @@ fn a_flood_of_rejections_takes_few_lines_and_is_counted_in_full() {
     assert!(counts.len() <= most_lines, "{counts:?}");
 }
 
+#[test]
+fn a_refusal_of_our_own_update_is_synced_without_a_compaction() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut recorder = Recorder::start(&config(&folder), StationId(0), Incarnation(1)).unwrap();
+    let id = UpdateId { origin: StationId(0), incarnation: Incarnation(1), sequence: 0 };
+    let mut is_synced_after = |verdict| {
+        recorder.add(&Event::Settled { id, outcome: Some((Round(1), verdict)) });
+        recorder.flush().unwrap();
+        recorder.refusal_sync.take().into_iter().for_each(|sync| sync.join().unwrap());
+        recorder.unsynced.is_empty()
+    };
+    assert!(!is_synced_after(Verdict::Full));
+    assert!(is_synced_after(Verdict::Refused { age: 999 }));
+}
+
 /// The event of a round whose one update is refused if the round is a multiple of 100.
 fn applied(round: u64) -> Event {
     let id = UpdateId { origin: StationId(0), incarnation: Incarnation(1), sequence: round as u32 };

@@ -133,7 +133,8 @@ class Strip:
         from_noise = step["momentum_share"] / (2 - step["momentum_share"]) * self.power()
         steady = max(mean_square(self.momentum) - from_noise, f32(0))
         share = steady / max(steady + step["delay_share"] * self.power(), TINY)
-        return np.sqrt(f32(0.2) * f32(0.2) + share * share)
+        usual = f32(0.2) * f32(0.2)
+        return np.sqrt(usual + share * (1 - usual))
 
     def invert_inputs(self, step, more):
         scarcity = step["damping"]["per_input"] * f32(self.inputs.width)

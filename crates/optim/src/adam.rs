@@ -36,11 +36,11 @@ pub(crate) fn direction(
 /// `momentum` and of single rounds' sums.
 ///
 /// Adam's step grows from its usual length to the whole rate as the gradient stands out of its noise, and a
-/// low rate is tuned with that in it. Grafting (Agarwal et al., 2020) would take the root of the steady
-/// share. We take the share itself, because a delayed gradient that swings to and fro looks partly steady too.
+/// low rate is tuned with that in it. This is grafting (Agarwal et al., 2020), without Adam's own state.
 pub(crate) fn length(momentum: f32, power: f32, step: &Step) -> f32 {
     let from_noise = step.momentum_share / (2.0 - step.momentum_share) * power;
     let steady = (momentum - from_noise).max(0.0);
     let share = steady / (steady + step.delay_share * power).max(f32::MIN_POSITIVE);
-    (USUAL_LENGTH * USUAL_LENGTH + share * share).sqrt()
+    let usual = USUAL_LENGTH * USUAL_LENGTH;
+    (usual + share * (1.0 - usual)).sqrt()
 }

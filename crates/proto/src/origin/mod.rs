@@ -48,6 +48,7 @@ impl Origin {
     pub fn open(cx: &mut Context, chain: &Chain, records: &[Bytes]) -> Origin {
         let incarnation = Incarnation(cx.rng.random());
         let (mut outbox, first_start) = Outbox::open(cx.me, incarnation, records, &mut cx.effects);
+        outbox.saved_ballot = Some(chain.ballot());
         outbox.settle(chain, &[], &mut cx.effects);
         Origin {
             outbox,

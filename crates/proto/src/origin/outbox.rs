@@ -61,6 +61,8 @@ pub(crate) struct Outbox {
     kept: VecDeque<Kept>,
     /// The ballot of the last seal that has been settled with.
     ballot: u64,
+    /// The ballot of the metadata that this start found on its disk.
+    pub saved_ballot: Option<u64>,
     /// The last update that has been let go.
     last_released: Option<UpdateId>,
     released: Released,
@@ -107,6 +109,7 @@ impl Outbox {
             saving_for: None,
             kept: VecDeque::new(),
             ballot: 0,
+            saved_ballot: None,
             last_released: None,
             released: Released::default(),
             waiting_bytes: 0,
@@ -295,9 +298,11 @@ impl Outbox {
     /// far, and if it is known not to, no offer that has been made counts any more.
     pub fn settle_after_jump(&mut self, chain: &Chain, abandoned: bool, effects: &mut Effects) {
         for (Update { id, .. }, state) in &mut self.waiting {
-            // What sealed an earlier start's update may be an offer that we have forgotten.
-            let is_in_doubt =
-                id.incarnation != self.next_id.incarnation && chain.metadata().ledger.contains(*id);
+            // What sealed an earlier start's update may be an offer that we have forgotten. The fence rules
+            // that out, unless the council has restarted since, perhaps with a lower horizon.
+            let is_in_doubt = id.incarnation != self.next_id.incarnation
+                && self.saved_ballot != Some(chain.ballot())
+                && chain.metadata().ledger.contains(*id);
             if matches!(state, State::Offered(..)) && (abandoned || is_in_doubt) {
                 *state = State::Ready;
             }

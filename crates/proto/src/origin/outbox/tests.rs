@@ -155,3 +155,15 @@ fn after_a_jump_an_earlier_starts_update_is_not_taken_to_be_in_the_round_of_our_
     });
     assert_eq!(outcomes.collect::<Vec<_>>(), [None]);
 }
+
+#[test]
+fn an_earlier_starts_update_keeps_its_verdict_over_a_jump_if_the_council_has_not_restarted() {
+    let mut origin = Origin::new();
+    origin.accept(10, 3);
+    (origin.outbox.next_id.incarnation.0, origin.outbox.saved_ballot) =
+        (77, Some(origin.chain.ballot()));
+    origin.offer(11).unwrap();
+    let sealed = follow(&origin.chain, &[entry(0)], |seal| seal.stable = Round(11));
+    origin.jump(sealed, false);
+    assert_eq!(origin.receipts(), [Some(11)]);
+}

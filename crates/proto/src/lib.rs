@@ -79,3 +79,8 @@ compile_error!("Relaywood needs a little-endian machine");
 fn encode<T: serde::Serialize>(value: &T) -> Vec<u8> {
     postcard::to_stdvec(value).expect("the protocol's types always encode")
 }
+
+/// Reverses [`encode`]. With bytes to spare, it was a value of another type that only starts alike.
+fn decode<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    postcard::take_from_bytes(bytes).ok().and_then(|(value, rest)| rest.is_empty().then_some(value))
+}

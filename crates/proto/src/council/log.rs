@@ -11,7 +11,7 @@ use crate::config::SCRUB_BYTES;
 use crate::io::effects::Effects;
 use crate::state::flips::flipped;
 use crate::timers::SCRUB_EVERY;
-use crate::{Corruption, File, Halt, Micros, Round, StationId, encode};
+use crate::{Corruption, File, Halt, Micros, Round, StationId, decode, encode};
 
 /// The log of a founding member starts here, so that it is ahead of an empty one.
 pub(super) const FOUNDING: Position = Position { term: 1, index: 1 };
@@ -69,7 +69,7 @@ impl Log {
     pub fn load(records: &[Bytes]) -> Option<Log> {
         let mut log = Log::default();
         for bytes in records {
-            match postcard::from_bytes(bytes).ok()? {
+            match decode(bytes)? {
                 Record::Base(base) => {
                     (base.position.index < MAX_POSITION).then(|| log.restore(base))?
                 }
@@ -254,5 +254,17 @@ impl Log {
         let head = [Record::Base(self.base.clone()), Record::Vote { term, vote }];
         let entries = self.entries.iter().cloned().map(Record::Entry);
         head.into_iter().chain(entries).chain([Record::Commit(commit)]).map(record).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_record_with_bytes_to_spare_is_no_part_of_a_log() {
+        let commit = record(Record::Commit(1));
+        assert!(Log::load(std::slice::from_ref(&commit)).is_some());
+        assert!(Log::load(&[[&commit[..], &[0]].concat().into()]).is_none());
     }
 }

@@ -116,18 +116,18 @@ impl Outbox {
             settled_bytes: 0,
         };
         for record in records {
-            match postcard::from_bytes(record) {
-                Ok(Record::Update(update)) => {
+            match crate::decode(record) {
+                Some(Record::Update(update)) => {
                     effects.event(Event::Recovered(update.clone()));
                     outbox.waiting_bytes += size(&update);
                     outbox.waiting.push_back((update, State::Ready));
                 }
-                Ok(Record::Released(id)) => {
+                Some(Record::Released(id)) => {
                     outbox.last_released = Some(id);
                     outbox.released.before_start.note(id);
                 }
-                Ok(_) => {}
-                Err(_) => effects.halt(Halt::Undecodable(File::Outbox)),
+                Some(_) => {}
+                None => effects.halt(Halt::Undecodable(File::Outbox)),
             }
         }
         let first_start = records == unused_log();

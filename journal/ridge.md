@@ -32,7 +32,7 @@ Unless they are called real, the figures are from `relaywood-study`: points agai
 | old rule | 40 | 56 | 53 | 53 | 50 |
 | ridge | 37 | 60 | 40 | 42 | 42 |
 
-On real stations `crop_yield` ends at 98.3, against DDP's 97.7. The bias gets to 49.7, and the embeddings score 58 against PyTorch's 54.
+On real stations the bias gets to 49.7, and the embeddings score 58 against PyTorch's 54.
 
 ## What was tried
 
@@ -62,6 +62,16 @@ distance come so far, as DoG does, lets the bias arrive: R² was -8300 without, 
 ridge with the loss mended that, and broke `wide` (-3.3) and `parity` (-1.9), where a small loss means memorising. Both have fewer rows than
 parameters, so that is the condition.
 
+**Real stations then overfitted `starved.toml`,** which the study had passed. A real sweep is shorter there, so the run got all the way to the minimum, and
+the penalty was too weak. It had counted 9,000 planned steps that the links never allowed, and the fading loss fed back. Now a delay counts for at most six
+steps, one pass counts only the rows beyond the number of parameters, and fading starts at a tenth of the first loss, not a fifth. The tables above are from before that change.
+
+| `starved.toml`, real, seeds 1 to 3 | points over the baseline | seconds to the mark |
+| --- | --- | --- |
+| old rule (two seeds) | +1.4, +1.5 | 38, 41 |
+| first ridge | -1.4, -0.5, -1.0 | never, 27, never |
+| with those three changes (run with a limit of four steps; the rows decide the penalty here either way) | +1.1, +1.4, +1.3 | 29, 30, 26 |
+
 **The constants.** About 8,900 runs with all of some 25 numbers drawn at random, and a quadratic fitted to the time, found a plateau. Smoothing the
 look-ahead's velocity, scaling the length by a matrix's shape, and a separate length for biases all gained nothing. The run is short of phase, not of
 signal: whatever added lag lost, and less Nesterov momentum than 0.45 lost most.
@@ -71,5 +81,6 @@ signal: whatever added lag lost, and less Nesterov momentum than 0.45 lost most.
 - The rule has seven numbers, and two conditions with an edge. We had hoped for four.
 - `labels` at its best rate ends 0.9 under on average, and 2.1 on the worst seed. The old rule lost 1.3 and 2.2.
 - `protein` would gain 4 points from a much weaker ridge. It already matches SGD.
+- Under a very tight norm bound it can be slower than the old rule. In one random scenario with a bound of 0.5 it ended at 81 to 83%, where the old rule's one run got 90 and the baseline 84.
 - The state holds the first weights: four more bytes a parameter, for a user of SGD.
 - A run that gives no number of rows is held to its planned steps.

@@ -109,6 +109,22 @@ fn rounds_lengthen_until_everyone_keeps_up_if_every_link_is_slow() {
     }
 }
 
+#[test]
+fn the_lead_settles_when_every_card_overstates_its_link() {
+    let calm_at = 60 * SECOND;
+    let mut scenario = Scenario { calm_at, as_bytes: false, ..Scenario::quiet(8, 4) };
+    scenario.set_model(4000, 4);
+    let (target, harm) = (Target::All, Harm::SlowLink(0.6));
+    scenario.faults = vec![Fault { at: SECOND, span: calm_at, target, harm }];
+    let mut world = World::new(scenario);
+    world.run_until(calm_at).unwrap();
+    let seals =
+        Vec::from_iter(world.record().seals.iter().filter(|sealed| sealed.at > 15 * SECOND));
+    assert_eq!(seals[0].seal.term, seals[seals.len() - 1].seal.term);
+    let silence = seals.windows(2).map(|pair| pair[1].at - pair[0].at).max().unwrap();
+    assert!(silence < 1500 * MS, "{silence}");
+}
+
 /// Equal links, on which a leader that fed the whole council would be by far the busiest station.
 fn with_equal_links(mut scenario: Scenario, seats: u32) -> Scenario {
     scenario.set_model(4000, 2);

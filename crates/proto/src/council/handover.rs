@@ -12,8 +12,11 @@ use super::wire::{Body, RaftMessage};
 use super::{Council, send};
 use crate::config::{LINK_SHARE, NEED_MEMORY_ROUNDS, PROBATION_SEALS};
 use crate::io::effects::Effects;
-use crate::timers::{ELECTION_TICKS, STAGGER_TICKS};
+use crate::timers::{ELECTION_TICKS, FORGET_AFTER, STAGGER_TICKS};
 use crate::{Micros, StationId};
+
+/// Each relapse makes a need last four times as long, up to so many.
+const MAX_RELAPSES: u32 = 3;
 
 /// A leader's seals on their way to the other members.
 #[derive(Default)]
@@ -28,8 +31,12 @@ pub(super) struct Pace {
     probation: usize,
     /// If a majority answers, and has yet to receive an entry that is late: by how much.
     overrun: Option<Micros>,
-    /// The length of round at which that last happened. It wears off.
+    overrun_at: Option<Micros>,
+    /// The length of round at which that last happened, as it wears off and as it was.
     need: Micros,
+    last_need: Micros,
+    /// How often it has come back as it wore off. It then wears off more slowly.
+    relapses: u32,
     /// The length of a round, and what it last was with no such need.
     period: Micros,
     free_period: Micros,
@@ -45,7 +52,8 @@ impl Pace {
     pub fn note_proposal(&mut self, index: u64, period: Micros, hops: Micros) {
         self.last_due = (self.clock + hops * period).max(self.last_due + period * 4 / 5);
         self.awaited.push_back((index, self.last_due));
-        (self.period, self.need) = (period, self.need - self.need / NEED_MEMORY_ROUNDS);
+        let memory = NEED_MEMORY_ROUNDS << (2 * self.relapses);
+        (self.period, self.need) = (period, self.need - (self.need + memory - 1) / memory);
         if (self.need as f32) < LINK_SHARE * LINK_SHARE * period as f32 {
             self.free_period = period;
         }
@@ -74,16 +82,25 @@ impl Pace {
             |index| index <= log.committed().index || most(&|(received, _)| *received >= index);
         let arrived = self.awaited.iter().take_while(|(index, _)| has_arrived(*index)).count();
         self.awaited.drain(..arrived);
+        let is_on_probation = self.probation > 0;
         self.probation = self.probation.saturating_sub(arrived);
         let is_late = self.awaited.front().is_some_and(|(_, due)| *due < long_ago);
-        if is_late && self.probation > 0 {
+        // Seals that are on time only because rounds have lengthened show no better link.
+        let is_recent =
+            self.overrun_at.is_some_and(|at| self.clock - at < FORGET_AFTER << self.relapses);
+        if is_on_probation && (is_late || is_recent) {
             self.probation = PROBATION_SEALS;
         }
         // Members that have fallen silent say nothing about our link. Raft deals with that.
         let is_overrun = is_late && most(&|(_, at)| *at > long_ago);
         self.overrun = self.awaited.front().filter(|_| is_overrun).map(|(_, due)| long_ago - due);
         if is_overrun {
+            if (self.need as f32) < 0.9 * self.last_need as f32 {
+                self.relapses = if is_recent { (self.relapses + 1).min(MAX_RELAPSES) } else { 0 };
+            }
+            self.overrun_at = Some(self.clock);
             self.need = self.need.max(self.period);
+            self.last_need = self.need;
         }
     }
 }

@@ -21,6 +21,9 @@ are from the code of the time. [results.md](results.md) has the latest ones.
 - [a-slow-leader.md](a-slow-leader.md): a slow disk or link at the centre, and where a failover's time goes
 - [slow-links-and-crowded-machines.md](slow-links-and-crowded-machines.md) and [slow-disks.md](slow-disks.md)
 - [gauges.md](gauges.md): measuring a slow link rather than its queue
+- [falling-behind-alone.md](falling-behind-alone.md): one slow link no longer sets the pace, and what happens when all are slow
+- [a-plan-that-fits.md](a-plan-that-fits.md): a budget for each link, and entries that go from member to member
+- [rare-delays.md](rare-delays.md): why the slowest deliveries doubled
 - [choosing-a-parent.md](choosing-a-parent.md): one scored function and one back-off, against the rules that they replaced
 - [leaving-a-parent.md](leaving-a-parent.md): a relay that swallows sums, and two needless moves
 - [limits-in-sweeps.md](limits-in-sweeps.md): why `outages` refuses updates and down-weights none

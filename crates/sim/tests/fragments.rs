@@ -138,10 +138,11 @@ fn no_fragment_s_backlog_is_starved_of_the_budget_by_the_others() {
     }
 }
 
-/// The short form of `relaywood-sim soak`: a tenth of the fragments, for 130 sweeps.
+/// The short form of `relaywood-sim soak`: a tenth of the fragments, for 520 sweeps. In a quarter of that,
+/// the log of seals varies by chance about as much as the check allows.
 #[test]
 fn no_log_or_queue_grows_under_churn() {
-    let (tally, sizes) = soak(Scenario::soak(0, 4, 38, 2000 * SECOND)).unwrap();
+    let (tally, sizes) = soak(Scenario::soak(0, 4, 38, 8000 * SECOND)).unwrap();
     assert!(tally.faults > 5, "{tally:?}");
     println!("{sizes}");
     sizes.check().unwrap();

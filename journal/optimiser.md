@@ -1,5 +1,7 @@
 # One optimiser for transformers and for small tables
 
+> The two rules for the length of a step have since been replaced: see [users-settings.md](users-settings.md) and [ridge.md](ridge.md).
+
 **Problem.** The first optimiser was fitted to our synthetic task. On [the suite](suite.md) a GPT reached 18.8% where
 synchronous Muon reached 47.3%, and a fine-tune fell from 33.7% to 22.9%. It also added an L2 penalty that nobody had
 asked for. [Two designs](two-designs.md) showed what suits a GPT: a stored Shampoo preconditioner at the seal. But the

@@ -78,14 +78,19 @@ fn a_member_that_lost_its_vote_makes_up_for_an_empty_disk() {
 /// 0 and 1 alone have the last seals. 1 forgets them, and 0 is away for less than the council's patience.
 #[test]
 fn a_bare_majority_first_waits_for_the_member_that_may_have_more() {
-    let mut world = cluster(7, 3);
-    strike(&mut world, &[0, 1], 2 * SECOND, Harm::Partition { inward: true, outward: true });
-    strike(&mut world, &[2], 2 * SECOND, RESTART);
-    wait(&mut world, 2 * SECOND - MS);
-    strike(&mut world, &[0], 4 * SECOND, RESTART);
-    strike(&mut world, &[1], MS, Harm::Crash { loss: Loss::Everything, silent: false });
-    assert!(gives_receipts_within(&mut world, 15 * SECOND));
-    assert_eq!(world.record().tally().abandoned, 0);
+    let fault = |at_ms: Micros, span_ms: Micros, stations: &[u32], harm| {
+        let target = Target::Stations(stations.iter().copied().map(StationId).collect());
+        Fault { at: at_ms * MS, span: span_ms * MS, target, harm }
+    };
+    let faults = vec![
+        fault(5_000, 2_000, &[0, 1], Harm::Partition { inward: true, outward: true }),
+        fault(6_999, 4_500, &[0], RESTART),
+        fault(6_999, 1, &[1], Harm::Crash { loss: Loss::Recent(2 * SECOND), silent: false }),
+    ];
+    let mut scenario = Scenario { faults, calm_at: 20 * SECOND, ..Scenario::quiet(7, 1) };
+    (scenario.settings.council_size, scenario.settings.round_ms) = (Some(3), Some(250));
+    let tally = World::new(scenario).run().unwrap();
+    assert_eq!((tally.disks_lost, tally.abandoned), (1, 0));
 }
 
 /// Each of these councils needs the word of every station outside it.

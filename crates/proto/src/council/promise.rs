@@ -62,3 +62,25 @@ impl Promise {
         term_in(epoch, self.durable)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Output;
+
+    #[test]
+    fn a_promise_is_told_once_it_is_synced_and_then_outlasts_a_restart() {
+        let (mut promise, mut effects) = (Promise::default(), Effects::default());
+        promise.make(1, 7, &mut effects);
+        assert_eq!((promise.term(1), promise.durable_term(1)), (7, 0));
+        let Some(Output::Write(ticket, write)) = effects.pop() else {
+            panic!("nothing is written")
+        };
+        promise.handle_synced(ticket);
+        assert_eq!(promise.durable_term(1), 7);
+
+        let reopened = Promise::open(&write.records, &mut effects);
+        assert_eq!((reopened.term(1), reopened.durable_term(1)), (7, 7));
+        assert_eq!(reopened.term(2), 0);
+    }
+}

@@ -1,4 +1,4 @@
-//! The protocol's tunables, apart from lengths of time, which are in `timers.rs`.
+//! The protocol's tunables, apart from lengths of time, which are in `timers/mod.rs`.
 //!
 //! An operator's choices are in [`Settings`](crate::Settings), and the constants of a format stay with it.
 

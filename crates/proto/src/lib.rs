@@ -9,7 +9,8 @@
 //! | `node` | the roles, and which of them hears of what |
 //! | `origin` | this station's own updates, until each has its verdict |
 //! | `relay` | the unsealed sums heard so far, and each edge's tally |
-//! | `council` | Raft, how a member returns to it safely, and the leader's next seal |
+//! | `sealing` | the leader's next seal, from how the stations are doing |
+//! | `council` | Raft, and how a member returns to it safely |
 //! | `state` | the metadata and the model, which follow from the seals alone |
 //! | `guard` | budgets, sponsors, offences and quarantine |
 //! | `wire`, `io` | the messages, and what a node asks of the world |
@@ -27,6 +28,7 @@ mod node;
 mod origin;
 mod pacing;
 mod relay;
+mod sealing;
 mod state;
 mod telemetry;
 mod timers;
@@ -34,13 +36,13 @@ mod tree;
 mod wire;
 
 pub use council::CouncilMessage;
-pub use council::period::Limit;
-pub use council::table::Row;
 pub use guard::{Debt, Sponsors, WorkReport};
 pub use io::reason::MoveReason;
 pub use io::{Event, File, Flush, Keys, Link, Output, Rejection, Ticket, Write};
 pub use node::{Node, NodeConfig, founding_writes};
 pub use origin::view::View;
+pub use sealing::period::Limit;
+pub use sealing::table::Row;
 pub use state::absent::Absent;
 pub use state::admin::{
     AdminCommand, AdminState, Change, CommandError, CommandSignature, SealedMetadata,

@@ -10,7 +10,6 @@ use std::sync::Arc;
 use bytes::Bytes;
 use relaywood_optim::{Params, Sample};
 
-use crate::council::table::{Summary, Table};
 use crate::council::{self, Briefing, Consensus};
 use crate::guard::{Guard, Request};
 use crate::io::context::{Context, Place};
@@ -18,6 +17,7 @@ use crate::origin::Origin;
 use crate::origin::outbox;
 use crate::pacing::{self, Due, Pacing};
 use crate::relay::Relay;
+use crate::sealing::table::{Summary, Table};
 use crate::state::follower::{Change, Follower};
 use crate::state::replay::Route;
 use crate::state::storage::Saved;

@@ -3,14 +3,14 @@
 use bytes::Bytes;
 use rand::Rng;
 
-use super::keeper::Keeper;
 use super::leader::{Briefing, Leader};
 use super::{Circumstances, Council, Outsider, Progress, Promise, Testimony, founding_log};
 use crate::config::MAX_ARREARS;
-use crate::council::sealer::Sealer;
-use crate::council::table::Summary;
 use crate::io::context::Context;
 use crate::relay::Relay;
+use crate::sealing::keeper::Keeper;
+use crate::sealing::sealer::Sealer;
+use crate::sealing::table::Summary;
 use crate::state::follower::Follower;
 use crate::{
     AdminCommand, Chain, CouncilMessage, Event, File, Flip, FragmentId, Link, Message, Micros,

@@ -1,14 +1,14 @@
 //! One term as the leader: whether to seal, and what goes in each seal besides the sum.
 
-use super::keeper::Keeper;
 use super::{Council, Quorum};
 use crate::config::{MAX_WINDOW, PAYOUT_SWEEPS};
-use crate::council::sealer::{Desk, Sealer};
-use crate::council::table::{Summary, Table};
-use crate::council::widths::Widths;
 use crate::guard::Quarantines;
 use crate::io::context::{Context, Place};
 use crate::relay::Relay;
+use crate::sealing::keeper::Keeper;
+use crate::sealing::sealer::{Desk, Sealer};
+use crate::sealing::table::{Summary, Table};
+use crate::sealing::widths::Widths;
 use crate::state::certificates;
 use crate::state::follower::Follower;
 use crate::timers::{DRAIN_WAIT, MEMBER_TIMEOUT};

@@ -16,31 +16,22 @@
 //! | `passing` | how one member passes the leader's entries on to another |
 //! | `handover` | when a leader makes way for another |
 //! | `seats` | who sits, and how a member is replaced |
-//! | `keeper`, `optimiser` | the optimiser's state and its step, on the coarse stream |
 //! | `log`, `wire` | the log and the messages, in our own encoding |
 //! | `raft` | the library, which no other file names |
-//! | `sealer`, `period`, `widths`, `table`, `participation` | on the leader: the next seal, from how the stations are doing |
 
 mod consensus;
 mod election;
 mod handover;
-mod keeper;
 mod leader;
 mod leading;
 mod log;
-mod optimiser;
 mod outsider;
-pub(crate) mod participation;
 mod passing;
-pub(crate) mod period;
 mod promise;
 mod quorum;
 mod raft;
 mod rejoin;
-pub(crate) mod sealer;
 pub(crate) mod seats;
-pub(crate) mod table;
-pub(crate) mod widths;
 mod wire;
 mod witnesses;
 mod writes;

@@ -12,11 +12,11 @@ use std::ops::RangeInclusive;
 
 use super::{Due, Policy};
 use crate::config::LOCKSTEP_MOST_LOGGING;
-use crate::council::sealer::Sealer;
-use crate::council::table::Summary;
 use crate::io::context::{Context, Place};
 use crate::origin::Origin;
 use crate::relay::Relay;
+use crate::sealing::sealer::Sealer;
+use crate::sealing::table::Summary;
 use crate::state::follower::Follower;
 use crate::{Chain, EdgeId, Link, Message, Micros, Round, View};
 

@@ -8,11 +8,11 @@ mod timed;
 
 use self::lockstep::Barrier;
 use self::timed::Timed;
-use crate::council::sealer::Sealer;
-use crate::council::table::Summary;
 use crate::io::context::{Context, Place};
 use crate::origin::Origin;
 use crate::relay::Relay;
+use crate::sealing::sealer::Sealer;
+use crate::sealing::table::Summary;
 use crate::state::follower::Follower;
 use crate::timers::DEADLINE_MARGIN;
 use crate::{Chain, Entry, Flush, Micros, Round, Schedule, View};

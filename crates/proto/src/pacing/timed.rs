@@ -5,11 +5,11 @@
 
 use super::{Due, Policy};
 use crate::config::{LATE_PARCELS, MAX_HALVINGS, MAX_PARCELS, NOMINAL_BITS};
-use crate::council::sealer::Sealer;
-use crate::council::table::Summary;
 use crate::io::context::{Context, Place};
 use crate::origin::Origin;
 use crate::relay::{Outward, Relay};
+use crate::sealing::sealer::Sealer;
+use crate::sealing::table::Summary;
 use crate::state::follower::Follower;
 use crate::timers::{PING_INTERVAL, WORTHWHILE_LEAD};
 use crate::wire::ids::micros;

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::prices::{Bill, Centre, Price, Traffic};
 use crate::config::{FAR_S, NEAR_S, PLANNED_SHARE, SERVE_S};
-use crate::council::widths::Widths;
+use crate::sealing::widths::Widths;
 use crate::{Roster, StationId};
 
 /// Each try allows a round this much longer than the last.

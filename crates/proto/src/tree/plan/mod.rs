@@ -15,9 +15,9 @@ use self::growth::{Parents, Seed};
 use self::prices::{Bill, Centre, Traffic};
 pub use self::prices::{Busiest, Direction};
 use crate::config::{FEWEST_WITH_AN_ODD_LINK, LINK_SHARE, ODD_LINKS_ONE_IN};
-use crate::council::period::{self, Limit, Needs};
 use crate::council::seats;
-use crate::council::widths::Widths;
+use crate::sealing::period::{self, Limit, Needs};
+use crate::sealing::widths::Widths;
 use crate::timers::MAX_PERIOD;
 use crate::{Chain, Micros, Roster, Settings, StationId};
 

@@ -2,7 +2,7 @@
 
 use super::growth::Parents;
 use crate::config::RELAY_SHARE;
-use crate::council::widths::Widths;
+use crate::sealing::widths::Widths;
 use crate::{Chain, Micros, Roster, StationId};
 
 /// The way that a link is used.

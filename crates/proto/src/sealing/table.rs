@@ -9,8 +9,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use relaywood_optim::{Sample, Survey};
 use serde::{Deserialize, Serialize};
 
-use super::{Consensus, period};
+use super::period;
 use crate::config::{GAP_BLEND, ROWS_LINK_SHARE};
+use crate::council::Consensus;
 use crate::io::context::Context;
 use crate::origin::Origin;
 use crate::state::follower::Follower;

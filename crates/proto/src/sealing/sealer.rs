@@ -13,13 +13,13 @@ use crate::config::{
     COARSE_BITS, KEPT_STEP_SHARE, MAX_ARREARS, MAX_OPENED, MAX_WINDOW, NOMINAL_BITS,
     ROUNDS_PER_COMMIT_LATENCY,
 };
-use crate::council::keeper::Keeper;
-use crate::council::optimiser::Optimiser;
-use crate::council::participation::Participation;
-use crate::council::period::{self, Needs};
-use crate::council::table::Summary;
-use crate::council::widths::Widths;
 use crate::relay::sums::{Open, Sum};
+use crate::sealing::keeper::Keeper;
+use crate::sealing::optimiser::Optimiser;
+use crate::sealing::participation::Participation;
+use crate::sealing::period::{self, Needs};
+use crate::sealing::table::Summary;
+use crate::sealing::widths::Widths;
 use crate::state::bound::bounded;
 use crate::state::replay::{Proposal, audit};
 use crate::state::replica::{Fragment, Replica};

@@ -10,10 +10,10 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use relaywood_optim::Params;
 
-use super::Council;
 use super::optimiser::Optimiser;
 use super::sealer::Sealer;
 use crate::config::{MAX_BACKLOG, MAX_WINDOW};
+use crate::council::Council;
 use crate::io::context::Context;
 use crate::state::flips::flipped_params;
 use crate::state::follower::Follower;

@@ -1,0 +1,16 @@
+//! What goes into a seal. The council then agrees on it.
+//!
+//! | file | its concern |
+//! | --- | --- |
+//! | `sealer` | on the leader: the next seal |
+//! | `table`, `participation` | how the stations are doing, and how many take part |
+//! | `period`, `widths` | the length of a round |
+//! | `keeper`, `optimiser` | the optimiser's state and its step, on the coarse stream |
+
+pub(crate) mod keeper;
+mod optimiser;
+pub(crate) mod participation;
+pub(crate) mod period;
+pub(crate) mod sealer;
+pub(crate) mod table;
+pub(crate) mod widths;

@@ -7,7 +7,7 @@ import json
 import re
 import subprocess
 import tempfile
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -93,10 +93,9 @@ class Gatherer:
                 if update[0] not in mirrored:
                     story["recovered"].append([*update, None])
         story["unrecorded"] = sorted(mirrored - kept)
-        refusals = {
-            line["id"]: line for line in self._ledger(station, ["--verdict", "refused"], story)
-        }
-        story["refusals_listed"] = len(refusals)
+        lines = self._ledger(station, ["--verdict", "refused"], story)
+        refusals = {line["id"]: line for line in lines}
+        story["refusals_listed"] = list(Counter(line["round"] for line in lines).items())
         story["own_refusals_listed"] = sorted(mirrored & refusals.keys())
         self.listed.update(refusals)
 

@@ -69,12 +69,16 @@ class Machine:
                 os.fsync(file.fileno())
 
     def run(self, invitation: Path) -> None:
-        """Starts every station, and watches until all have exited. None is ever started again."""
+        """Starts every station, and watches until all have exited. None is ever started again.
+
+        SIGTERM is passed on to them.
+        """
         witnesses = [Witness(self, s, invitation) for s in self.stations if s.client == "torch"]
         # Importing torch can take long, and the run's clock should not start without these.
         while any(witness.is_awaited() for witness in witnesses):
             time.sleep(MIRROR_S)
         witnesses += [Witness(self, s, invitation) for s in self.stations if s.client != "torch"]
+        signal.signal(signal.SIGTERM, lambda *_: [w.process.terminate() for w in witnesses])
         for witness in witnesses:
             threading.Thread(target=witness.scrape, daemon=True).start()
         threading.Thread(target=self._send_junk, daemon=True).start()

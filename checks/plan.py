@@ -10,7 +10,7 @@ from dataclasses import asdict, dataclass, field, replace
 from pathlib import Path
 
 #: Faults in which a machine's stations do not run.
-STOPPED = {"kill", "power", "pause", "replace"}
+STOPPED = {"kill", "power", "pause", "replace", "upgrade"}
 #: Faults under which the docs let a station's updates, and their arrival at it, be delayed.
 AWAY = STOPPED | {"cut", "one-way", "slow-link"}
 #: Faults that may put off an update's acceptance, but not its delivery.
@@ -94,6 +94,8 @@ class Fault:
     aimed: bool = False
     #: The stations, by number, that came back from it with an old or empty `state` folder.
     old_disks: list[int] = field(default_factory=list)
+    #: Whether it was meant to take most of the council, so that the others must found a new one.
+    takes_council: bool = False
 
     def __post_init__(self) -> None:
         if self.kind not in KINDS:
@@ -114,7 +116,7 @@ def draw_plan(
     """The plan for one of the passes in `passes.toml`."""
     settings, faults = dict(PASSES["workloads"][workload]), PASSES["schedules"][schedule]
     count, speeds = settings.pop("per_machine"), settings.pop("steps_per_s")
-    stations = draw_stations(places, count, speeds, python, seed)
+    stations = draw_stations(places, count, speeds, settings.pop("link_mbit"), python, seed)
     leaves = [s for s in stations if not (s.trusted or s.wild) and s.machine > 0]
     for leaf in leaves[: faults.get("pushers", 0)]:
         stations[leaf.number] = replace(leaf, client=python, pushes=True)
@@ -125,6 +127,7 @@ def draw_stations(
     places: list[tuple[str, int, int]],
     per_machine: int,
     speeds: tuple[float, float],
+    links: tuple[float, float],
     python: str,
     seed: int,
 ) -> list[Station]:
@@ -152,7 +155,7 @@ def draw_stations(
             machine=machine,
             site=site,
             address=f"{host}:{port + seat}" if listens else None,
-            link_mbit=draw(20, 500),
+            link_mbit=draw(*links),
             steps_per_s=paces[number],
             trusted=trusted,
             client=python if number in pythons else "builtin",

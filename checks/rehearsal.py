@@ -50,7 +50,7 @@ def rehearse(relaywood: str, out: Path, python: str) -> Run:
 
 def _plan(python: str) -> Plan:
     places = [("127.0.0.1", 0, site) for site in range(MACHINES)]
-    stations = draw_stations(places, PER_MACHINE, (10, 40), python, seed=1)
+    stations = draw_stations(places, PER_MACHINE, (10, 40), (20, 500), python, seed=1)
     with ExitStack() as stack:
         for at, station in enumerate(stations):
             port = stack.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1]

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import signal
 from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
 from collections.abc import Iterator
@@ -59,8 +60,8 @@ def same_everywhere(run: Run) -> Finding:
     """All stations carry out the same seals, in order, each on the state of the one before."""
     found, last, jumps = Finding(), max(run.seals, default=0), 0
     is_abandoned = [run.is_abandoned(line) for line in run.lines]
-    # A round may be told again only if the council lost its disks, and then only in a later term.
-    may_abandon = any(fault.old_disks for fault in run.faults)
+    # A round may be told again only if the council or its disks were lost, and in a later term.
+    may_abandon = any(fault.old_disks or fault.takes_council for fault in run.faults)
     found.require(may_abandon or not any(is_abandoned), "seals were abandoned, with no old disks")
     for (number, _), count in Counter((s["round"], s["term"]) for s in run.lines).items():
         found.require(count == 1, f"round {number} is told in {count} ways")
@@ -252,15 +253,13 @@ def refusals_visible(run: Run) -> Finding:
         is_shown = is_gone and any(name in listed for listed in run.listed)
         found.require(is_shown, f"the refusal of {name} is not shown at its origin")
     for story in run.stories:
-        kept = run.seals.keys() & story["kept_rounds"]
-        due = sum(len(run.seals[number]["refused"]) for number in kept)
-        # An origin shows its own even if it skipped the round.
-        due += sum(
-            refused[n].round not in kept for n in refused.keys() & story["own_refusals_listed"]
-        )
-        shown = story["refusals_listed"]
-        # It may show more, since refusals have a second copy. Each line was checked above.
-        found.require(shown >= due, f"station {story['number']} shows {shown} of {due} refusals")
+        # It may show other rounds too, since refusals have a second copy.
+        shown, kept = Counter(dict(story["refusals_listed"])), {*story["kept_rounds"]}
+        for number in (run.seals.keys() & kept) | shown.keys():
+            due = len(run.seals[number]["refused"]) if number in run.seals else 0
+            is_right = shown[number] == due or (shown[number] < due and number not in kept)
+            breach = f"station {story['number']} shows {shown[number]} of {due} in round {number}"
+            found.require(is_right, breach)
     found.figures = {"refused": len(refused), "shown_at_origin": len(at_origins)}
     return found
 
@@ -399,8 +398,12 @@ def no_crashes(run: Run) -> Finding:
     for story in run.stories:
         who = f"station {story['number']}"
         for life in story["lives"]:
-            exits = [note[2] for note in life["notes"] if note[1] == "exit"]
+            ends = [note for note in life["notes"] if note[1] == "exit"]
+            exits = [note[2] for note in ends]
             is_right = exits == [0] if life is story["lives"][-1] else exits in ([], [-9])
+            for fault in run.faults_on(story["number"], {"upgrade"}):
+                is_asked = ends and fault.begin_s <= ends[0][0] <= fault.end_s
+                is_right |= bool(is_asked) and exits in ([0], [128 + signal.SIGTERM])
             found.require(is_right, f"{who} exited with {exits}: {life['log'][-200:]}")
         found.breaches += [f"{who}: {error}" for error in story["errors"]]
     for number, accused in run.amendments("Quarantine"):

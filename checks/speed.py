@@ -19,11 +19,25 @@ LEAST_SEALED = 0.8
 CUT_OFF_WAIT_S, SHORT_BACKLOG = 2.0, 200
 #: A station says that it is unwell when nothing has become stable for this long.
 UNSTABLE_S = 30.0
+#: When most of the council is lost, the others seal again within this long.
+TAKEOVER_S = 15.0
 
 
 def _recovered_s(run: Run, fault: Fault) -> float:
     """After a spell away, the docs allow as long again for catching up, and one repair."""
     return fault.end_s + fault.length_s + run.plan.repair_s
+
+
+def _takeovers(run: Run) -> list[Fault]:
+    return [fault for fault in run.faults if fault.takes_council]
+
+
+def _resumed_s(run: Run, fault: Fault) -> float:
+    """When a new council had sealed, or else when it should have."""
+    terms = {number: seal["term"] for number, seal in run.seals.items()}
+    had_s = run.arrivals.min(axis=0)
+    old = max((term for n, term in terms.items() if had_s[n] < fault.begin_s), default=0)
+    return min([fault.begin_s + TAKEOVER_S, *(had_s[n] for n in terms if terms[n] > old)])
 
 
 def _spread(seconds: np.ndarray) -> dict:
@@ -46,7 +60,11 @@ def delivery(run: Run) -> Finding:
     origins = np.array([run.machine_of(run.updates[name].station) for name in names])
     rounds = np.array([run.verdicts[name].round for name in names])
     edges = np.sort([at_s for f in run.faults for at_s in (f.begin_s, f.end_s)])
-    away = sorted((f for f in run.faults if f.kind in AWAY), key=lambda f: f.begin_s)
+    away = [f for f in run.faults if f.kind in AWAY]
+    # Until the takeover there is no quorum, which is as if everyone were away.
+    everyone = list(range(plan.machines))
+    away += [replace(f, machines=everyone, end_s=_resumed_s(run, f)) for f in _takeovers(run)]
+    away.sort(key=lambda f: f.begin_s)
     # Stations start in any order, and one that has not started yet is not live.
     all_up_s = max(story["metadata"][0][0] for story in run.stories if story["metadata"])
     took, overdue, last = (np.full(len(names), -np.inf) for _ in range(3))
@@ -109,9 +127,13 @@ def repair(run: Run) -> Finding:
         is_present = np.isfinite(ends)
         for fault in run.faults_on(station, AWAY):
             is_present &= (ends < fault.begin_s) | (begins > _recovered_s(run, fault))
-        silence_s = (ends[is_present] - begins[is_present]).max(initial=0)
-        found.require(silence_s <= run.plan.repair_s, f"{station}: no seal for {silence_s:.1f} s")
-        longest_s = max(longest_s, silence_s)
+        limits_s = np.full(len(ends), run.plan.repair_s)
+        for fault in _takeovers(run):
+            limits_s[(begins < fault.begin_s + ONSET_S) & (fault.begin_s < ends)] = TAKEOVER_S
+        silences_s = ends[is_present] - begins[is_present]
+        if silence_s := silences_s[silences_s > limits_s[is_present]].max(initial=0):
+            found.breaches.append(f"{station}: no seal for {silence_s:.1f} s")
+        longest_s = max(longest_s, silences_s.max(initial=0))
     found.figures["longest_silence_s"] = round(longest_s, 3)
     for fault in _until_blackouts(run):
         silences = []
@@ -212,7 +234,8 @@ def sealed_pace(run: Run) -> Finding:
         others = (run.plan.stations[s] for s in _spared(run, fault, AWAY | BAD_DISK))
         others = [station for station in others if not (station.wild or station.pushes)]
         spared = [station.number for station in others]
-        begin_s, end_s = fault.begin_s + run.plan.repair_s, min(fault.end_s, times.max())
+        begin_s = _resumed_s(run, fault) if fault.takes_council else fault.begin_s
+        begin_s, end_s = begin_s + run.plan.repair_s, min(fault.end_s, times.max())
         allowed_per_s = sum(min(s.steps_per_s * run.fragments, 1 / ROUND_S) for s in others)
         if spared and end_s - begin_s > 10 * ROUND_S:
             count = (np.isin(origins, spared) & (begin_s <= times) & (times < end_s)).sum()
@@ -341,9 +364,14 @@ def faults_bit(run: Run) -> Finding:
     A slow disk leaves no sure mark.
     """
     found, arrivals, first_had_s = Finding(), run.arrivals, run.arrivals.min(axis=0)
+    everyone = list(range(run.plan.machines))
     for fault in run.faults:
         is_during = (fault.begin_s < first_had_s) & (first_had_s < fault.end_s)
         found.require(not fault.aimed or _hit(run, fault)["leader"], f"{fault.name} missed its aim")
+        if fault.takes_council:
+            struck, seats = _hit(run, fault), _hit(run, replace(fault, machines=everyone))
+            is_most = 2 * struck["voters"] > seats["voters"]
+            found.require(is_most, f"{fault.name} left most of the council")
         for machine in fault.machines:
             numbers = [station.number for station in run.plan.on(machine)]
             stories, times = [run.stories[number] for number in numbers], arrivals[numbers]
@@ -351,6 +379,7 @@ def faults_bit(run: Run) -> Finding:
             marks = {
                 "slow-disk": True,
                 "full-disk": any(story["trouble"] for story in stories),
+                "upgrade": all(len(story["lives"]) > 1 for story in stories),
                 "skew": all(story["skewed"] for story in stories),
                 "slow-link": (times - first_had_s)[:, is_during].max(initial=0) > ONSET_S,
             }

@@ -205,7 +205,13 @@ def a_refusal_is_hidden(run):
 
 @caught_by(safety.refusals_visible, "station 0 shows")
 def a_station_omits_a_refusal(run):
-    run.stories[0]["refusals_listed"] -= 1
+    """It shows as many as it should in all, since it has a second copy of another round's."""
+    story = run.stories[0]
+    omitted, copied = (line for line in run.lines if line["round"] in (20, 21))
+    for seal in (omitted, copied):
+        seal["refused"].append({"id": f"9/0/{seal['round']}", "age": 999})
+    story["kept_rounds"] = [number for number in story["kept_rounds"] if number != copied["round"]]
+    story["refusals_listed"].append([copied["round"], 1])
 
 
 @caught_by(safety.metadata_kept, "miscounts")
@@ -324,6 +330,12 @@ def a_station_crashes_before_it_is_killed(run):
     run.stories[0]["lives"][0]["notes"].append([0, "exit", 101])
 
 
+@caught_by(safety.no_crashes, "exited with [101]")
+def a_station_crashes_as_it_is_stopped_for_an_upgrade(run):
+    run.faults.append(Fault("the upgrade", "upgrade", [0], 0, 2))
+    run.stories[0]["lives"][0]["notes"].append([1, "exit", 101])
+
+
 @caught_by(safety.no_crashes, "quarantines id 3")
 def an_honest_station_is_quarantined(run):
     busy_seal(run)["amendments"].append({"Quarantine": 3})
@@ -366,6 +378,15 @@ def seals_stop_between_faults(run):
     del run.faults[1:]
     for line in run.stories[4]["metadata"]:
         line[0] += 60 * (line[0] > run.faults[0].end_s + 0.5)
+
+
+@caught_by(speed.repair, "no seal for 15.")
+def a_new_council_is_slow_to_take_over(run):
+    run.faults[:] = [replace(run.faults[0], takes_council=True)]
+    lines = run.stories[4]["metadata"]
+    before = [line for line in lines if line[0] < run.faults[0].begin_s]
+    for line in lines[len(before) :]:
+        line[0] = before[-1][0] + speed.TAKEOVER_S + 0.5
 
 
 @caught_by(speed.pace, "bystanders kept 0.949")

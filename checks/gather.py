@@ -70,6 +70,9 @@ class Gatherer:
                 story["metadata"].append([at_s, event, fields.get("round")])
             elif event in ("accepted", "recovered"):
                 story[event].append(_update(at_s, fields) + [len(story["lives"])])
+                if event == "accepted":
+                    work = [fields["fragment"], round(fields["weight"], 3), fields["backlog"]]
+                    story["work"].append([at_s, *work])
             elif event == "offered":
                 story[event].append([fields["round"], *_manifest(fields), fields["checksum"]])
             elif event == "settled":
@@ -92,6 +95,7 @@ class Gatherer:
                 kept.add(update[0])
                 if update[0] not in mirrored:
                     story["recovered"].append([*update, None])
+                    story["uncopied"] += [update[:2]] * (event == "accepted")
         story["unrecorded"] = sorted(mirrored - kept)
         lines = self._ledger(station, ["--verdict", "refused"], story)
         refusals = {line["id"]: line for line in lines}

@@ -88,7 +88,8 @@ class Run:
             if self.machine_of(story["number"]) not in fault.machines:
                 continue
             notes = [note for life in story["lives"] for note in life["notes"] + life["diary"]]
-            timed = [(story[key], 0) for key in ("metadata", "leading", "parent", "settled")]
+            keys = ("metadata", "leading", "parent", "settled", "work")
+            timed = [(story[key], 0) for key in keys]
             for lines, at in [*timed, (notes, 0), (story["accepted"], 1)]:
                 for line in lines:
                     if abs(line[at] - fault.skew_s - fault.begin_s) < abs(fault.skew_s) / 2:
@@ -111,8 +112,10 @@ class Run:
     def updates(self) -> dict[str, Update]:
         updates = {}
         for story in self.stories:
+            # A line that the witness had no time to copy may be on the station's own disk.
+            uncopied = dict(story["uncopied"])
             for name, _, *rest, _ in story["recovered"]:
-                updates[name] = Update(story["number"], None, *rest)
+                updates[name] = Update(story["number"], uncopied.get(name), *rest)
             for name, *rest, _ in story["accepted"]:
                 updates[name] = Update(story["number"], *rest)
         return updates

@@ -8,6 +8,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 from itertools import accumulate
 
+from .plan import BAD_DISK
 from .run import Finding, Run, Update, manifest
 
 RECEIPTS = {"applied": "full", "down-weighted": "down_weighted", "refused": "refused"}
@@ -238,6 +239,27 @@ def backlogs(run: Run) -> Finding:
     return found
 
 
+def backlogs_in_full(run: Run) -> Finding:
+    """An update's backlog leaves out none of the work logged since its station's last seal.
+
+    Work from the first second may have been flushed before that seal came, or longer on a bad disk.
+    """
+    found, longest = Finding(), 0
+    for story in run.stories:
+        heard_s, logged = sorted(line[0] for line in story["metadata"]), defaultdict(Counter)
+        bad_disks = run.faults_on(story["number"], BAD_DISK)
+        for at_s, fragment, weight, backlog in story["work"]:
+            since_s = heard_s[max(0, bisect_left(heard_s, at_s) - 1)]
+            if at_s > since_s + 1 and not any(f.begin_s < since_s < f.end_s for f in bad_disks):
+                due = logged[since_s][fragment]
+                breach = f"station {story['number']} owns to {backlog} of {due:.1f} sweeps"
+                found.require(backlog + 1 >= due * 0.999, breach)
+                logged[since_s][fragment] += weight
+                longest = max(longest, backlog)
+    found.figures = {"longest": longest}
+    return found
+
+
 def refusals_visible(run: Run) -> Finding:
     """`relaywood ledger --verdict refused` shows each refusal, with its reason, at its origin and
     at every station whose record has the round."""
@@ -424,6 +446,7 @@ CHECKS = [
     sums,
     staleness,
     backlogs,
+    backlogs_in_full,
     refusals_visible,
     metadata_kept,
     norm_bound,

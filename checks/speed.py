@@ -21,6 +21,8 @@ CUT_OFF_WAIT_S, SHORT_BACKLOG = 2.0, 200
 UNSTABLE_S = 30.0
 #: When most of the council is lost, the others seal again within this long.
 TAKEOVER_S = 15.0
+#: One machine's upgrade is too quick to count steps in, so the count runs until the next one's.
+UPGRADE_S = 4.0
 
 
 def _recovered_s(run: Run, fault: Fault) -> float:
@@ -200,6 +202,8 @@ def pace(run: Run) -> Finding:
     """Bystanders keep their pace in every fault, and so do its targets if they still run."""
     found = Finding()
     for fault in _until_blackouts(run):
+        if fault.kind == "upgrade":
+            fault = replace(fault, end_s=max(fault.end_s, fault.begin_s + UPGRADE_S))
         shares, running = {}, _spared(run, fault, STOPPED)
         end_s = min(fault.end_s, run.training_end_s)
         for group, is_target in (("bystanders", False), ("targets", True)):

@@ -176,6 +176,12 @@ def a_backlog_is_made_up(run):
     run.stories[0]["accepted"][20][5] = 10**5
 
 
+@caught_by(safety.backlogs_in_full, "owns to 3 of 10.0")
+def a_backlog_is_understated(run):
+    at_s = run.stories[0]["metadata"][-1][0]
+    run.stories[0]["work"] += [[at_s + 2, 0, 10.0, 0], [at_s + 3, 0, 10.0, 3]]
+
+
 @caught_by(safety.sums, "wrong sum")
 def a_sum_is_not_what_was_offered(run):
     busy_seal(run)["checksum"] ^= 1

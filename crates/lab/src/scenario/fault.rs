@@ -74,6 +74,10 @@ pub enum Attack {
     Cancel,
     /// Pulls the model back towards where it has lately been.
     Brake,
+    /// Reverses its gradients, and keeps them too short for the poisoning detector to look at.
+    Reverse,
+    /// Hands in one fixed vector, so faint that it stays within the budget of work.
+    Nudge,
 }
 
 /// Whom a fault strikes. It is resolved when the fault starts.

@@ -198,6 +198,12 @@ pub(crate) const MAX_HALVINGS: u32 = 3;
 pub(crate) const MAX_BACKLOG_SWEEPS: u32 = 32;
 /// A leaf may do this many times the work of the busiest trusted station. Honest ones reach about 1.5.
 pub(crate) const WORK_BUDGET: f32 = 3.0;
+/// An ordinary station's updates are at most this share of the clip.
+pub(crate) const ORDINARY_CLIPS: f32 = 0.25;
+/// A leaf whose updates have been longer than that has its budget raised in proportion, up to this many times.
+pub(crate) const MOST_OVERDRAFT: f32 = 3.0;
+/// All leaves together may overdraw by one budget for this many stations, or as far as one of them may.
+pub(crate) const STATIONS_PER_OVERDRAFT: f32 = 32.0;
 /// An update is charged for the moves of about this many sweeps after it.
 pub(crate) const TRAIL_SWEEPS: f32 = 64.0;
 /// Work is forgotten over this many sweeps.
@@ -227,6 +233,11 @@ pub(crate) const OFFERS_PER_JUDGEMENT: u32 = 24;
 pub(crate) const EVIDENCE_FORGIVEN: f32 = 1.5;
 /// The total of the remaining evidence that convicts.
 pub(crate) const EVIDENCE_TO_CONVICT: f32 = 6.0;
+/// While the run's loss is under this share of its first, nobody is convicted. The clip has fallen with
+/// it, so any station that still has something to teach looks heavy.
+pub(crate) const HARMLESS_LOSS: f32 = 0.03;
+/// The offers of several updates that are taken for a backlog, and not studied.
+pub(crate) const MOST_BACKLOG_OFFERS: u32 = 128;
 /// A large model is judged on this many values of a fragment, so that a suspect takes at most half a megabyte.
 pub(crate) const SAMPLED_VALUES: usize = 8192;
 /// And on this many fragments.

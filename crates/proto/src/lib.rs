@@ -36,7 +36,7 @@ mod tree;
 mod wire;
 
 pub use council::CouncilMessage;
-pub use guard::{Debt, Sponsors, WorkReport};
+pub use guard::{Debt, Quarantines, Sponsors, WorkReport};
 pub use io::reason::MoveReason;
 pub use io::{Event, File, Flush, Keys, Link, Output, Rejection, Ticket, Write};
 pub use node::{Node, NodeConfig, founding_writes};

@@ -220,15 +220,20 @@ fn a_leaf_cannot_bloat_the_ledger_through_rounds_that_are_still_open() {
 /// The sponsor wants the first half of the weights at 1.2, and does not mind about the rest. Gives the
 /// round in which a leaf with this gradient is quarantined, if it is.
 fn quarantine_of(gradient: Gradient) -> Option<u32> {
+    trial_of(gradient).1
+}
+
+fn trial_of(gradient: Gradient) -> (Bench, Option<u32>) {
     let mut bench = Bench::new();
     bench.gradient = Some(|at, weight| if at < LEN / 2 { (weight - 1.2) / 2.0 } else { 0.0 });
-    (0..1500).find(|&sequence| {
+    let round = (0..1500).find(|&sequence| {
         let (round, round_params) = bench.next_round();
         let update = Vector(bench.update(gradient, round_params.scale));
         bench.send(round, &[id(1, sequence)], update);
         bench.wait(1);
         bench.is_quarantined()
-    })
+    });
+    (bench, round)
 }
 
 #[test]
@@ -236,6 +241,17 @@ fn a_leaf_that_keeps_pushing_where_nothing_pushes_back_is_quarantined() {
     // This is as long as an ordinary gradient, and a quarter of the clip.
     let round = quarantine_of(|at, _| if at < LEN / 2 { 0.0 } else { 0.18 });
     assert!(round.is_some_and(|round| round < 500), "{round:?}");
+}
+
+#[test]
+fn a_pusher_is_not_let_back_after_the_shortest_term() {
+    let (mut bench, round) = trial_of(|at, _| if at < LEN / 2 { 0.0 } else { 0.18 });
+    assert!(round.is_some());
+    // Its debt has faded well before this.
+    bench.wait(4000);
+    assert!(bench.is_quarantined());
+    bench.wait(900);
+    assert!(!bench.is_quarantined());
 }
 
 #[test]

@@ -4,7 +4,9 @@ use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use relaywood_proto::{Event, File, MS, Micros, Node, Relaying, SECOND, StationId, Trust};
+use relaywood_proto::{
+    Amendment, Event, File, MS, Micros, Node, Relaying, SECOND, StationId, Trust,
+};
 use relaywood_sim::{Attack, Fault, Happening, Harm, Loss, Scenario, Target, World};
 
 /// The share of honest offers that miss their rounds, from ten seconds into a run until thirty.
@@ -180,6 +182,29 @@ fn a_liar_at_the_end_of_a_long_arm_spoils_no_sum_by_repeating_itself() {
     for seed in 0..4 {
         assert_eq!(missed_share(Scenario { seed, ..scenario.clone() }), 0.0, "seed {seed}");
     }
+}
+
+/// The liar is paused, so nobody accuses it any more, and only the record can keep it out.
+#[test]
+fn a_quarantine_runs_its_term_through_a_change_of_leader() {
+    let mut scenario = Scenario { calm_at: 60 * SECOND, ..Scenario::quiet(8, 2) };
+    let liar = StationId(7);
+    scenario.machines[7].trust = Trust::Partial;
+    scenario.liar = Some((liar, Attack::Inflate));
+    let mut world = World::new(scenario);
+    world.run_until(10 * SECOND).unwrap();
+    for (target, span_s) in [(Target::Stations(vec![liar]), 45), (Target::Leader, 5)] {
+        let (at, span) = (10 * SECOND, span_s * SECOND);
+        world.inject(Fault { at, span, target, harm: Harm::Pause }).unwrap();
+    }
+    world.run_until(50 * SECOND).unwrap();
+    let [begun, ended] = [Amendment::Quarantine(liar), Amendment::Release(liar)].map(|wanted| {
+        let mut seals = world.record().seals.iter().map(|sealed| &sealed.seal);
+        seals.find(|seal| seal.amendments.contains(&wanted)).unwrap()
+    });
+    assert!(begun.elapsed_ms < 10_000 && ended.term > begun.term);
+    let served_ms = ended.elapsed_ms - begun.elapsed_ms;
+    assert!((30_000..32_000).contains(&served_ms), "{served_ms}");
 }
 
 /// The parent answers every ping, and has every seal. Only their absence tells against it.

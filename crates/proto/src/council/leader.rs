@@ -2,7 +2,7 @@
 
 use super::{Council, Quorum};
 use crate::config::{MAX_WINDOW, PAYOUT_SWEEPS};
-use crate::guard::Quarantines;
+use crate::guard::Judge;
 use crate::io::context::{Context, Place};
 use crate::relay::Relay;
 use crate::sealing::keeper::Keeper;
@@ -52,7 +52,7 @@ pub(super) struct Leader {
     in_doubt_until: Round,
     /// The operator's command, until the next seal.
     command: Option<AdminCommand>,
-    quarantines: Quarantines,
+    judge: Judge,
     /// The round at which the run could first have been closed.
     closable_at: Option<Round>,
 }
@@ -65,7 +65,7 @@ impl Leader {
             sealer: None,
             in_doubt_until: Round(0),
             command: None,
-            quarantines: Quarantines::default(),
+            judge: Judge::default(),
             closable_at: None,
         }
     }
@@ -186,7 +186,7 @@ impl Leader {
         };
         let mut amendments = tree.amendments(cx.now, tip, report, &is_alive);
         let stopped = !sealer.is_coasting(cx.now, cx.settings(), &summary.survey);
-        amendments.extend(self.quarantines.review(cx.now, tip, report, stopped));
+        amendments.extend(self.judge.review(cx.now, tip, report, stopped));
         // Seats change one at a time, each in the metadata before the next is thought of.
         if tip.metadata().council == chain.metadata().council
             && tip.metadata().admin == chain.metadata().admin

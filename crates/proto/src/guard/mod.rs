@@ -15,7 +15,8 @@ mod work;
 
 use self::budget::{Budgets, Opening, Purse};
 use self::poisoning_detector::Offer;
-pub(crate) use self::quarantine::Quarantines;
+pub(crate) use self::quarantine::Judge;
+pub use self::quarantine::Quarantines;
 use self::rate_limiter::RateLimiter;
 pub(crate) use self::rate_limiter::Request;
 pub use self::sponsors::Sponsors;
@@ -198,18 +199,19 @@ impl Guard {
         let Some((purse, norm_steps)) = bill else { return };
         self.budgets.spend(purse, norm_steps);
 
-        // Only a fresh update of the child's own says how its gradient follows the model. The test can
-        // be wrong, so a trusted station is spared it.
+        // The test can be wrong, so a trusted station is spared it.
         let (layout, roster) = (follower.chain().layout(), follower.chain().roster());
-        let is_own = matches!(*sum.manifest, [entry] if entry.id.origin == child);
-        let is_studied = is_own && cx.settings().poisoning_detector && !roster.is_trusted(child);
+        let is_studied = cx.settings().poisoning_detector && !roster.is_trusted(child);
         let fragment = layout.fragment_of(round);
         let Some(sealed) = follower.replica().get(fragment).filter(|_| is_studied) else { return };
         let offer = Offer {
             fragment: fragment.0,
             sweep: layout.age(Round(0), round).into(),
             values: &sum.vector.0,
-            weights: sealed.params.weights(),
+            is_several: sum.manifest.len() > 1,
+            boosts: &sealed.params.boosts(),
+            weights: sealed.params.iterate(),
+            loss_left: follower.chain().progress().loss_left(),
             clips: (norm_steps / round_params.clip_steps(sum.vector.0.len())) as f32,
             own_clips: own_norm / round_params.scale.clip,
         };
@@ -270,6 +272,7 @@ impl Guard {
             adopted: adopted.map(|leaf| (leaf, cx.me)).collect(),
             spoiled: self.rate_limiter.has_seen_spoiled_sum(cx.now),
             accused: self.rate_limiter.accused(cx.now).take(MAX_REPORTED).collect(),
+            convicted: self.rate_limiter.convicted(cx.now).take(MAX_REPORTED).collect(),
             work: work.unwrap_or_default(),
             ..Report::default()
         }
@@ -303,7 +306,7 @@ impl Guard {
         self.work.get_or_insert_with(|| WorkMeter::new(chain.layout(), secret())).on_seal(Sealed {
             round,
             params: &fragment.params,
-            quant_step: round_params.scale.quant_step,
+            scale: round_params.scale,
             offers: offers.map(|(origin, sum)| (origin, &sum.vector.0[..])).collect(),
         });
     }

@@ -29,6 +29,8 @@ struct Neighbour {
     /// How many of its parcels have been decoded for each open round.
     decoded: BTreeMap<Round, u32>,
     poisoning_detector: PoisoningDetector,
+    /// Whether the detector's word is among the offences that are remembered.
+    is_convicted: bool,
 }
 
 #[derive(Default)]
@@ -51,6 +53,7 @@ impl RateLimiter {
     pub fn note_offence(&mut self, now: Micros, link: Link, period: Micros) {
         let neighbour = self.neighbours.entry(link.peer()).or_default();
         let earlier = if now < neighbour.forgiven_at { neighbour.offences } else { 0 };
+        neighbour.is_convicted &= earlier > 0;
         neighbour.offences = earlier.saturating_add(matches!(link, Link::In(_)).into());
         neighbour.forgiven_at =
             now + OFFENCE_MEMORY + OFFENCE_MEMORY_SWEEPS * self.fragments * period;
@@ -68,6 +71,7 @@ impl RateLimiter {
             self.neighbours.entry(child).or_default().poisoning_detector.convicts(offer);
         if convicted {
             (0..STRIKES).for_each(|_| self.note_offence(now, Link::In(child), period));
+            self.neighbours.entry(child).or_default().is_convicted = true;
         }
         convicted
     }
@@ -82,6 +86,11 @@ impl RateLimiter {
 
     pub fn accused(&self, now: Micros) -> impl Iterator<Item = StationId> {
         self.neighbours.keys().copied().filter(move |peer| self.accuses(now, *peer))
+    }
+
+    /// Those of the accused that the poisoning detector has convicted.
+    pub fn convicted(&self, now: Micros) -> impl Iterator<Item = StationId> {
+        self.accused(now).filter(|peer| self.neighbours[peer].is_convicted)
     }
 
     /// Notes that a leaf of which we are not the sponsor is using us as its parent.

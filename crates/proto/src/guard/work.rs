@@ -5,22 +5,28 @@
 //! vector never fades. Its norm does not show that, since the step amplifies flat directions, where
 //! nothing pushes back. `journal/work.md` has the evidence.
 //!
+//! A station with data that the model has never seen has much more loss to give, and its long gradients
+//! show that. So such stations may overdraw, from one reserve that they all share.
+//!
 //! Each parent meters its leaves, and itself for comparison. The leader adds up what each leaf owes all
 //! of its parents, so that a leaf cannot start afresh by moving.
 
 use std::collections::BTreeMap;
 
-use relaywood_optim::Params;
+use relaywood_optim::{Params, Scale};
 use serde::{Deserialize, Serialize};
 
 use super::sketch::{Sketcher, dot};
 use crate::config::{
-    DEBT_SWEEPS, MAX_DEBTS, SKETCH_WIDTHS, SKETCHED_VALUES, TRAIL_SWEEPS, WORK_BUDGET,
+    DEBT_SWEEPS, MAX_DEBTS, MOST_OVERDRAFT, ORDINARY_CLIPS, SKETCH_WIDTHS, SKETCHED_VALUES,
+    STATIONS_PER_OVERDRAFT, TRAIL_SWEEPS, WORK_BUDGET,
 };
 use crate::{Chain, FragmentId, Layout, Round, StationId};
 
 /// A trail that has had nothing added for this many of its own lengths is as good as gone.
 const FADED: u64 = 6;
+/// A station's use of the clip is averaged over this many sweeps.
+const SPENDING_SWEEPS: f32 = TRAIL_SWEEPS / 4.0;
 
 /// What one parent has seen a leaf do lately, in units of the loss.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -31,6 +37,8 @@ pub struct Debt {
     pub parent: StationId,
     /// The work.
     pub work: f32,
+    /// The most of the clip that it has used for any length of time.
+    pub heaviest: f32,
 }
 
 /// What a branch tells the leader of its stations' work.
@@ -68,14 +76,25 @@ impl WorkReport {
         if first_loss <= 0.0 && (self.usual <= 0.0 || sweeps < 2 * TRAIL_SWEEPS as u32) {
             return Vec::new();
         }
-        let leaves = self.over(first_loss.max(WORK_BUDGET * self.usual));
+        let budget = first_loss.max(WORK_BUDGET * self.usual);
+        let leaves = self.over(budget, tip.roster().size());
         leaves.filter(|leaf| !tip.roster().is_trusted(*leaf)).collect()
     }
 
-    fn over(&self, budget: f32) -> impl Iterator<Item = StationId> {
+    fn over(&self, budget: f32, stations: u32) -> impl Iterator<Item = StationId> {
         let mut totals = BTreeMap::new();
-        self.debts.iter().for_each(|debt| *totals.entry(debt.leaf).or_insert(0.0) += debt.work);
-        totals.into_iter().filter(move |(_, work)| *work > budget).map(|(leaf, _)| leaf)
+        for debt in &self.debts {
+            let (work, raise) = totals.entry(debt.leaf).or_insert((0.0, 1.0_f32));
+            *work += debt.work;
+            *raise = raise.max(debt.heaviest / ORDINARY_CLIPS).min(MOST_OVERDRAFT);
+        }
+        totals.retain(|_, (work, _)| *work > budget);
+        let overdrawn: f32 = totals.values().map(|(work, _)| work - budget).sum();
+        let shared = (stations as f32 / STATIONS_PER_OVERDRAFT).max(MOST_OVERDRAFT - 1.0);
+        if overdrawn <= shared * budget {
+            totals.retain(|_, (work, raise)| *work > budget * *raise);
+        }
+        totals.into_keys()
     }
 }
 
@@ -95,6 +114,9 @@ struct Account {
     drawn: f32,
     /// Each update times the moves that came before it: the work of holding the model back.
     resisted: f32,
+    /// The running mean of the clips that it uses in a sweep, and the most that this has lately been.
+    spending: f32,
+    heaviest: f32,
 }
 
 impl Account {
@@ -108,7 +130,7 @@ pub(super) struct Sealed<'a> {
     pub round: Round,
     /// The fragment after it.
     pub params: &'a Params,
-    pub quant_step: f32,
+    pub scale: Scale,
     /// The offers in it that came here straight from their origins.
     pub offers: Vec<(StationId, &'a [i32])>,
 }
@@ -130,7 +152,7 @@ impl WorkMeter {
         WorkMeter { layout: layout.clone(), sketcher, courses, accounts }
     }
 
-    pub fn on_seal(&mut self, Sealed { round, params, quant_step, offers }: Sealed) {
+    pub fn on_seal(&mut self, Sealed { round, params, scale, offers }: Sealed) {
         let (fragment, sweep) = (self.layout.fragment_of(round), u64::from(self.layout.fragments));
         let (weights, share) = (self.sketcher.sketch(params.iterate()), TRAIL_SWEEPS.recip());
         // Over a gap in the seals, nobody can say who made the move.
@@ -144,12 +166,15 @@ impl WorkMeter {
         mean.iter_mut().zip(&lately).for_each(|(mean, lately)| *mean += share * lately);
         self.courses.insert(fragment, Course { round, weights, mean });
 
+        let recent = 1.0 / SPENDING_SWEEPS / sweep as f32;
         for (origin, values) in offers {
-            let update = self.sketcher.sketch(&as_gradient(values, quant_step, params));
+            let update = self.sketcher.sketch(&as_gradient(values, scale.quant_step, params));
+            let steps = values.iter().map(|value| (*value as f32).powi(2)).sum::<f32>().sqrt();
             let account = self.accounts.entry(origin).or_default();
             let trail = account.trails.entry(fragment).or_insert_with(|| vec![0.0; update.len()]);
             trail.iter_mut().zip(&update).for_each(|(trail, value)| *trail += share * value);
             account.resisted += share * dot(&update, &lately);
+            account.spending += recent * steps * scale.quant_step / scale.clip;
             account.last_round = round;
         }
         let kept = 1.0 - 1.0 / DEBT_SWEEPS / sweep as f32;
@@ -162,6 +187,8 @@ impl WorkMeter {
             for debt in [&mut account.drawn, &mut account.resisted] {
                 *debt = if *debt > 0.0 { kept * debt.min(f32::MAX) } else { 0.0 };
             }
+            account.heaviest = account.spending.max(kept * account.heaviest);
+            account.spending *= 1.0 - recent;
             let idle_sweeps = round.since(account.last_round) / sweep;
             if idle_sweeps > FADED * TRAIL_SWEEPS as u64 {
                 account.trails.clear();
@@ -178,8 +205,9 @@ impl WorkMeter {
         few_are_trusted: bool,
     ) -> WorkReport {
         let leaves = self.accounts.iter().filter(|(station, _)| **station != me);
-        let mut debts: Vec<_> =
-            leaves.map(|(&leaf, one)| Debt { leaf, parent: me, work: one.work() }).collect();
+        let mut debts: Vec<_> = leaves
+            .map(|(&leaf, one)| Debt { leaf, parent: me, work: one.work(), heaviest: one.heaviest })
+            .collect();
         debts.sort_by(|a, b| b.work.total_cmp(&a.work));
         // Where the trusted stations cannot show what is usual, the middle leaf does. It is never the first.
         let middle = debts.get((debts.len() / 2).max(1)).map_or(0.0, |debt| debt.work);
@@ -231,7 +259,8 @@ mod tests {
             let mut values = vec![0; LEN];
             values[..used].fill(update(sweep));
             let offers = vec![(LEAF, &values[..])];
-            meter.on_seal(Sealed { round, params, quant_step: 1.0 / used as f32 / 4.0, offers });
+            let scale = Scale { quant_step: 1.0 / used as f32 / 4.0, clip: 1.0 };
+            meter.on_seal(Sealed { round, params, scale, offers });
         }
         meter.report(PARENT, |_| true, false).debts.first().map_or(0.0, |debt| debt.work)
     }
@@ -254,12 +283,24 @@ mod tests {
     fn a_leaf_owes_the_sum_of_its_debts_to_all_of_its_parents_and_each_counts_once() {
         let told_by = |parent| WorkReport {
             usual: 1.0,
-            debts: vec![Debt { leaf: LEAF, parent: StationId(parent), work: 2.0 }],
+            debts: vec![Debt { leaf: LEAF, parent: StationId(parent), work: 2.0, heaviest: 0.2 }],
         };
         let mut report = told_by(5);
         report.merge(&told_by(5));
-        assert_eq!(report.over(3.0).next(), None);
+        assert_eq!(report.over(3.0, 64).next(), None);
         report.merge(&told_by(6));
-        assert_eq!(Vec::from_iter(report.over(3.0)), [LEAF]);
+        assert_eq!(Vec::from_iter(report.over(3.0, 64)), [LEAF]);
+    }
+
+    #[test]
+    fn heavy_leaves_may_overdraw_from_a_reserve_that_they_share() {
+        let accused = |leaves: u32, work, heaviest| {
+            let debt = |leaf| Debt { leaf: StationId(leaf as _), parent: PARENT, work, heaviest };
+            WorkReport { usual: 1.0, debts: (1..=leaves).map(debt).collect() }.over(3.0, 64).count()
+        };
+        assert_eq!([accused(1, 8.0, 1.0), accused(5, 4.0, 1.0)], [0, 0]);
+        assert_eq!([accused(2, 8.0, 1.0), accused(7, 4.0, 1.0)], [2, 7]);
+        assert_eq!(accused(1, 10.0, 1.0), 1);
+        assert_eq!(accused(1, 4.0, 0.25), 1);
     }
 }

@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use crate::config::{LEAF_SPANS, MAX_LEAF_SPANS, MAX_WINDOW, MS_PER_LEAF_SPAN};
 use crate::{
     Absent, AdminState, Amendment, Certificate, Certificates, Change, Corruption, Digest, Entry,
-    Genesis, Keys, Layout, Ledger, Rejection, Roster, Round, RoundParams, Seal, SealedMetadata,
-    Settings, Span, Sponsors, StationId, UpdateId,
+    Genesis, Keys, Layout, Ledger, Quarantines, Rejection, Roster, Round, RoundParams, Seal,
+    SealedMetadata, Settings, Span, Sponsors, StationId, UpdateId,
 };
 
 /// Where a fragment stands.
@@ -48,8 +48,8 @@ pub struct Metadata {
     pub absent: Absent,
     /// Stations that the plan keeps as leaves for now.
     pub demoted: BTreeSet<StationId>,
-    /// Stations whose parcels are dropped for now.
-    pub quarantined: BTreeSet<StationId>,
+    /// Stations whose parcels are dropped for now, or have been before.
+    pub quarantines: Quarantines,
     /// The sponsor of each partly trusted station.
     pub sponsors: Sponsors,
     /// The parameters of the rounds to come, each with the first round that it covers.
@@ -88,7 +88,7 @@ impl Chain {
             certificates: genesis.council.iter().map(|id| (*id, Certificate::default())).collect(),
             absent: Absent::default(),
             demoted: BTreeSet::new(),
-            quarantined: BTreeSet::new(),
+            quarantines: Quarantines::default(),
             round_params: Vec::new(),
             marks: genesis.initial.iter().map(mark).collect(),
             ledger: Ledger::default(),
@@ -247,7 +247,7 @@ impl Chain {
 
     /// Whether the station is in quarantine.
     pub fn is_quarantined(&self, station: StationId) -> bool {
-        self.metadata.quarantined.contains(&station)
+        self.metadata.quarantines.holds(station)
     }
 
     /// Whether the ledger has room for `id`, in an offer to `round` that has the `earlier` entries too.
@@ -385,12 +385,13 @@ impl Chain {
                 Amendment::Demote(station) => drop(metadata.demoted.insert(*station)),
                 Amendment::Reinstate(station) => drop(metadata.demoted.remove(station)),
                 Amendment::Quarantine(station) => {
-                    metadata.quarantined.insert(*station);
+                    metadata.quarantines.begin(*station, seal.elapsed_ms);
                     metadata
                         .demoted
                         .extend(metadata.roster.is_trusted(*station).then_some(station));
                 }
-                Amendment::Release(station) => drop(metadata.quarantined.remove(station)),
+                Amendment::Convict(station) => metadata.quarantines.convict(*station),
+                Amendment::Release(station) => metadata.quarantines.end(*station),
                 Amendment::Sponsor { leaf, sponsor } => {
                     metadata.sponsors.name(*leaf, *sponsor, seal.round, offered_up_to);
                 }

@@ -51,6 +51,8 @@ pub enum Amendment {
         /// told the run to finish.
         undrained: Vec<StationId>,
     },
+    /// A station in quarantine is there for poisoning, so it does not get off with the shortest term.
+    Convict(StationId),
 }
 
 /// What a seal says besides on the coarse stream.

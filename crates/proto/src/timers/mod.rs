@@ -160,7 +160,8 @@ pub(crate) const WORTHWHILE_LEAD: Micros = 400 * MS;
 
 /// A partly trusted station is not believed to wait much longer for its seals than its parent does.
 pub(crate) const LEAF_MAY_TRAIL: Micros = 3 * SECOND;
-/// A first quarantine lasts at least this long. Each later one is sixteen times the last.
+/// A first quarantine lasts at least this long. Each later one is sixteen times the last. A poisoner
+/// starts with the second.
 pub(crate) const FIRST_QUARANTINE: Micros = 30 * SECOND;
 /// A quarantine also lasts until no accusation has come for this long, as reports pause during a repair.
 pub(crate) const QUIET_BEFORE_RELEASE: Micros = 2 * SECOND;

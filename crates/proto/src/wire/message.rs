@@ -191,6 +191,8 @@ pub struct Report {
     pub spoiled: bool,
     /// Stations that keep breaking the rules.
     pub accused: Vec<StationId>,
+    /// Those of them that have been convicted of poisoning.
+    pub convicted: Vec<StationId>,
     /// How far the partly trusted stations have drawn the model along.
     pub work: WorkReport,
     /// The longest that any station waits between a round's close and its seal.
@@ -245,10 +247,12 @@ impl Report {
         // One place for each leaf, or one with many parents would crowd out the rest.
         unite(&mut self.adopted, &other.adopted, |(leaf, _)| *leaf);
         unite(&mut self.accused, &other.accused, |station| *station);
+        unite(&mut self.convicted, &other.convicted, |station| *station);
     }
 
     fn is_sane(&self) -> bool {
         let longest = self.deserted.len().max(self.adopted.len()).max(self.accused.len());
+        let longest = longest.max(self.convicted.len());
         let is_span = |span: Micros| (0..MAX_NUMBER as Micros).contains(&span);
         is_span(self.longest_wait) && longest.max(self.work.debts.len()) <= MAX_REPORTED
     }

@@ -147,6 +147,10 @@ pub(crate) const PROCESSOR_SHARE: f32 = 0.85;
 pub(crate) const FULL_LINK: f32 = 0.9;
 /// Rounds shorter than this share of the commit latency would add traffic, and hardly shorten it.
 pub(crate) const ROUNDS_PER_COMMIT_LATENCY: Micros = 24;
+/// A leader seals so many sums before it relies on its own timing of them.
+pub(crate) const TRIAL_ROUNDS: u32 = 40;
+/// The optimiser's first steps each refresh the preconditioner, and may cost this many usual rounds' work.
+pub(crate) const DEAREST_STEP: Micros = 8;
 /// The most that rounds lengthen when many stations turn out slower than the roster says.
 pub(crate) const MAX_STRETCH: Micros = 10;
 /// The most overdue rounds that are made up for after a stall. Beyond that, the schedule shifts.

@@ -6,9 +6,9 @@
 use relaywood_optim::{Recipe, Survey, tune};
 
 use crate::config::{
-    FULL_LINK, LINK_SHARE, MAX_STRETCH, PROCESSOR_SHARE, ROUNDS_PER_COMMIT_LATENCY,
+    DEAREST_STEP, FULL_LINK, LINK_SHARE, MAX_STRETCH, PROCESSOR_SHARE, ROUNDS_PER_COMMIT_LATENCY,
 };
-use crate::timers::{MAX_PERIOD, MIN_PERIOD};
+use crate::timers::{FIRST_PERIOD, MAX_PERIOD, MIN_PERIOD};
 use crate::wire::ids::micros;
 use crate::{MS, Micros, Settings};
 
@@ -27,6 +27,8 @@ pub(crate) struct Needs<'a> {
     pub measured: Micros,
     /// The length of a round at present.
     pub present: Micros,
+    /// Whether the leader has yet to find out what a round costs it.
+    pub is_untried: bool,
 }
 
 /// Why a round is no shorter.
@@ -54,7 +56,11 @@ pub(crate) fn choose(settings: &Settings, needs: Needs) -> (Micros, Limit) {
     let for_learning = for_learning(settings, needs).min(needs.present * 3 / 2).max(MIN_PERIOD);
     // On the coarse stream only the council takes the optimiser's step, and it has threads to spare for that.
     let for_arithmetic = settings.layout.work_time() / if settings.is_coarse() { 6 } else { 2 };
-    let for_leader = (needs.worked as f32 / PROCESSOR_SHARE) as Micros;
+    // Some steps cost several times the mean, and make short rounds late. Those leave it a third idle.
+    let guess = needs.present.min(DEAREST_STEP * settings.layout.work_time());
+    let when_short = if needs.is_untried { guess } else { needs.worked * 3 / 2 };
+    let for_leader =
+        ((needs.worked as f32 / PROCESSOR_SHARE) as Micros).max(when_short.min(FIRST_PERIOD));
     let mut chosen = (for_learning, Limit::Learning)
         .max((for_arithmetic.max(for_leader), Limit::Arithmetic))
         .max((with_room(needs.planned), Limit::Link));
@@ -107,8 +113,15 @@ mod tests {
         let sample = |&commit_latency_s| Sample { commit_latency_s, ..Sample::default() };
         let survey = &Survey::from_iter(latencies_s.iter().map(sample));
         let (reach, mut settings) = (latencies_s.len() as u32, genesis().settings);
-        let mut needs =
-            Needs { survey, reach, planned: 0, worked: 0, measured: 0, present: 100 * SECOND };
+        let mut needs = Needs {
+            survey,
+            reach,
+            planned: 0,
+            worked: 0,
+            measured: 0,
+            present: 100 * SECOND,
+            is_untried: false,
+        };
         change(&mut settings, &mut needs);
         let (period, limit) = choose(&settings, needs);
         ((period + MS / 2) / MS, limit)
@@ -131,6 +144,19 @@ mod tests {
         for (row, (change, ms, limit)) in cases.into_iter().enumerate() {
             assert_eq!(round_ms(&[0.1; 5], change), (ms, limit), "row {row}");
         }
+    }
+
+    #[test]
+    fn short_rounds_wait_until_the_leader_has_timed_its_work_and_leave_it_a_third_idle() {
+        let many = |untried, worked| {
+            let (survey, mut settings) = (&Survey::default(), genesis().settings);
+            settings.layout = Layout::new(&[[1024, 512]], 8);
+            let (present, is_untried) = (FIRST_PERIOD, untried);
+            let needs =
+                Needs { survey, reach: 5, planned: 0, worked, measured: 0, present, is_untried };
+            choose(&settings, needs).0 / MS
+        };
+        assert_eq!([many(true, 0), many(false, 0), many(false, 30 * MS)], [100, 20, 45]);
     }
 
     #[test]

@@ -11,7 +11,7 @@ use relaywood_optim::{COARSE_QUANT_STEP, Conditions, Powers, Recipe, Survey, tun
 
 use crate::config::{
     COARSE_BITS, KEPT_STEP_SHARE, MAX_ARREARS, MAX_OPENED, MAX_WINDOW, NOMINAL_BITS,
-    ROUNDS_PER_COMMIT_LATENCY,
+    ROUNDS_PER_COMMIT_LATENCY, TRIAL_ROUNDS,
 };
 use crate::relay::sums::{Open, Sum};
 use crate::sealing::keeper::Keeper;
@@ -386,13 +386,13 @@ impl Sealer {
     /// Sets the time of the next round.
     fn reschedule(&mut self, now: Micros, desk: &Desk, proposal: &Proposal) {
         let sum = proposal.for_keepers.as_ref().unwrap_or(&proposal.outward);
-        self.measured = (self.measured + u32::from(!sum.0.is_empty())).min(14);
+        self.measured = (self.measured + u32::from(!sum.0.is_empty())).min(TRIAL_ROUNDS);
         for (mean, vector) in
             [(&mut self.round_bytes, &proposal.outward), (&mut self.sum_bytes, sum)]
         {
             if !vector.0.is_empty() {
                 let bytes = vector.0.len() + proposal.seal.manifest.0.len() + 400;
-                *mean += (bytes as f32 - *mean) / (2 + self.measured) as f32;
+                *mean += (bytes as f32 - *mean) / (2 + self.measured.min(14)) as f32;
             }
         }
         let needs = Needs {
@@ -402,6 +402,7 @@ impl Sealer {
             worked: desk.worked,
             measured: desk.measured_need,
             present: self.schedule.period,
+            is_untried: self.measured < TRIAL_ROUNDS,
         };
         let (wanted, _) = period::choose(desk.settings, needs);
         if (wanted - self.target_period).abs() > self.target_period / 12 {

@@ -59,7 +59,15 @@ fn expected_period(settings: &Settings, planned: Micros) -> (Micros, Limit) {
     let survey = &Survey::default();
     period::choose(
         settings,
-        Needs { survey, reach: 1, planned, worked: 0, measured: 0, present: MAX_PERIOD },
+        Needs {
+            survey,
+            reach: 1,
+            planned,
+            worked: 0,
+            measured: 0,
+            present: MAX_PERIOD,
+            is_untried: false,
+        },
     )
 }
 

@@ -327,6 +327,25 @@ fn a_station_that_would_lose_an_update_halts_and_says_so() {
     }
 }
 
+/// The run starts again from nothing. It is long before it has as many rounds as the stations that know better.
+#[test]
+fn a_station_halts_at_a_fork_without_waiting_for_the_run_to_reach_its_round() {
+    let faults = vec![
+        fault(30_100, 31_000, 0..20, crash(Loss::Everything)),
+        fault(30_100, 38_000, 20..STATIONS, Harm::Pause),
+    ];
+    let mut world = World::new(scenario(faults));
+    world.stop_judging();
+    world.run_until(30 * SECOND).unwrap();
+    let stable = world.node(StationId(23)).unwrap().status().stable;
+    world.run_until(50 * SECOND).unwrap();
+    assert!(world.record().round() < stable);
+    for id in (20..STATIONS).map(StationId) {
+        let halted = world.node(id).unwrap().halted();
+        assert!(matches!(halted, Some(Halt::Fork { .. })), "station {id}: {halted:?}");
+    }
+}
+
 /// A checkpoint is of the newest round, and on a slow disk the log of seals is a few rounds behind.
 #[test]
 fn a_station_has_a_whole_model_on_its_disk_at_whatever_moment_the_power_fails() {

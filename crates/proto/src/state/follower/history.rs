@@ -163,7 +163,6 @@ impl Follower {
         // A later term was vouched for, so it has all that can ever become stable of ours. But we hold
         // no model while we fetch its own, so the stations that have it get time to make it stable first.
         let is_outvoted = is_later
-            && theirs.seal.round >= self.chain.stable()
             && self.chain.roster().may_relay(peer)
             && cx.now - self.applied_at > SPLIT_PATIENCE;
         if !is_outvoted && theirs.seal.stable < if is_later { counted } else { round } {

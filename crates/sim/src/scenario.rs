@@ -159,7 +159,7 @@ impl Scenario {
     }
 
     /// Half of all runs are on the coarse stream. The dice are their own, like those of the flips.
-    fn draw_stream(&mut self) {
+    pub(crate) fn draw_stream(&mut self) {
         let dice = &mut Dice::seed_from_u64(self.seed ^ 0x636f_6172);
         if dice.random() {
             self.use_coarse_stream();

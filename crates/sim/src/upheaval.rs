@@ -39,6 +39,7 @@ impl Scenario {
             scenario.draw_flips(dice);
         }
         scenario.draw_amnesia();
+        scenario.draw_stream();
         scenario
     }
 }

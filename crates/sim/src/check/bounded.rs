@@ -1,6 +1,6 @@
 //! Messages, queues and files stay within bounds that do not grow with the length of the run.
 
-use relaywood_proto::{Event, File, Message, StationId};
+use relaywood_proto::{File, Message, StationId};
 
 use super::{Checked, Checker, require};
 use crate::{Happening, Record, Scenario};
@@ -14,8 +14,7 @@ const MAX_RECORDS: usize = 4096;
 pub struct Bounded {
     message_bytes: usize,
     fragment_bytes: usize,
-    /// The longest update so far.
-    logged_bytes: usize,
+    update_bytes: usize,
     metadata_bytes: usize,
     /// What the gaps in the ledger may add while a backlog of minutes drains: one for each fragment and station.
     gap_bytes: usize,
@@ -30,7 +29,7 @@ impl Bounded {
             message_bytes: Message::max_len(layout, stations),
             // Five floats a parameter: iterate, average, momentum, second moment and first weight.
             fragment_bytes: 128 + 20 * layout.parameters,
-            logged_bytes: 64 + vector_bytes,
+            update_bytes: 64 + vector_bytes,
             // The fixed part has room for three fragments' marks.
             metadata_bytes: 2048
                 + 512 * stations
@@ -51,13 +50,9 @@ impl Checker for Bounded {
                 );
                 require!(backlog <= MAX_BACKLOG, "station {station} floods {link:?}");
             }
-            // A few large values take more than eight bytes each, with their code's table.
-            Happening::Event(Event::Accepted(update)) => {
-                self.logged_bytes = self.logged_bytes.max(64 + update.values.0.len());
-            }
             Happening::Wrote { file, bytes, backlog } => {
                 let limit = match file {
-                    File::Outbox => MAX_RECORDS * self.logged_bytes,
+                    File::Outbox => MAX_RECORDS * self.update_bytes,
                     File::Council | File::Seals(_) => {
                         MAX_RECORDS * self.seal_bytes + self.metadata_bytes
                     }

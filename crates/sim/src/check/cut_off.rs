@@ -20,13 +20,10 @@ struct Exile {
     sealed_at: Option<Micros>,
     /// How long it may take over an update: a few steps and sweeps.
     patience: Micros,
-    /// By how much a sweep was longer than that allows for, as of the last seal that it applied.
-    stretch: Micros,
 }
 
 pub struct CutOff {
     exiles: Vec<Exile>,
-    usual_sweep: Micros,
     /// The updates that were accepted behind a partition.
     delayed: Vec<UpdateId>,
     /// When training ends, if that is during the faults.
@@ -42,7 +39,6 @@ impl CutOff {
         let exile = |step| Exile { patience: SECOND + 2 * (step + sweep), ..Exile::default() };
         CutOff {
             exiles: scenario.machines.iter().map(|m| exile(m.step)).collect(),
-            usual_sweep: sweep,
             delayed: Vec::new(),
             end_s: scenario
                 .operator
@@ -60,9 +56,7 @@ impl Exile {
         let (from, until) = self.span;
         let working =
             self.accepted_at.is_some() && self.sealed_at.is_some_and(|at| at + SECOND > from);
-        let judged = working
-            && self.excused_until < from
-            && from + self.patience + 2 * self.stretch < now.min(until);
+        let judged = working && self.excused_until < from && from + self.patience < now.min(until);
         if judged && self.accepted_at <= Some(from) {
             let detail = format!("station {station} stopped accepting while it was cut off");
             return Err(Violation::new(ACCEPTING, detail));
@@ -91,10 +85,6 @@ impl Checker for CutOff {
             Happening::Struck(_, until) => exile.excused_until = exile.excused_until.max(*until),
             Happening::Event(Event::Sealed { .. }) if now > exile.span.1 => {
                 exile.sealed_at = Some(now)
-            }
-            Happening::Event(Event::Applied { seal, .. }) => {
-                let sweep = Micros::from(seal.period_us) * Micros::from(record.layout.fragments);
-                exile.stretch = (sweep - self.usual_sweep).max(0);
             }
             Happening::Event(Event::Accepted(update)) => {
                 exile.accepted_at = Some(now);

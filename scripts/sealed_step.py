@@ -184,10 +184,10 @@ class Strip:
         self.boost = np.clip(self.boost * factor, 1 / MOST_BOOST, MOST_BOOST)
         gradient = self.clip(gradient, step["momentum_share"])
         self.moments = blend(self.moments, mean(gradient * gradient), share)
+        self.momentum = blend(self.momentum, gradient, step["momentum_share"])
         surprise = gradient - self.momentum if "sgd" in step["rate"] else gradient
         self.inputs.observe(surprise.T, share)
         self.outputs.observe(surprise, share)
-        self.momentum = blend(self.momentum, gradient, step["momentum_share"])
         momentum = self.momentum + step["nesterov"] * (gradient - self.momentum)
         faint = step["momentum_share"] * np.sqrt(self.power())
         liveliness = min(np.sqrt(mean_square(momentum)) / faint, 1)

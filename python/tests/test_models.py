@@ -112,11 +112,9 @@ def test_a_large_model_is_moved_in_every_fragment(start):
 
     [(model, optimizer)] = start(build)
     before, deadline_s = model.weight.detach().clone(), time.monotonic() + 120
-    # A gradient that all rows shared would be the one direction that the preconditioner holds back.
-    gradient = torch.randn_like(before)
-    while not (((model.weight - before) * gradient).sum(dim=1) < 0).all():
+    while not ((model.weight - before).sum(dim=1) < 0).all():
         assert time.monotonic() < deadline_s
-        model.weight.grad = gradient.clone()
+        model.weight.grad = torch.rand_like(before)
         optimizer.step()
     # A read of a large model skips what has not been sealed again, but not after a validation.
     with optimizer.validation():

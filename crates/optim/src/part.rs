@@ -134,8 +134,8 @@ impl StripState<'_> {
         // The power lags the boost by the statistics' memory, so the boost must move more slowly.
         preconditioner.rebalance(statistics, fragment_power, step.statistics_share / 4.0);
         Preconditioner::clip(statistics, &mut gradient, step.momentum_share);
-        preconditioner.observe(statistics, &gradient, momentum, step);
         blend(momentum, &gradient, step.momentum_share);
+        preconditioner.observe(statistics, &gradient, momentum, step);
         let pairs = gradient.iter_mut().zip(&*momentum);
         pairs.for_each(|(gradient, momentum)| {
             *gradient = *momentum + step.nesterov * (*gradient - *momentum)

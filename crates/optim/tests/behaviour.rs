@@ -290,7 +290,21 @@ fn a_backlog_that_arrives_at_once_does_not_hurry_the_model() {
         moves[140..150].iter().sum::<f32>()
     };
     let flood = |round| if round == 140 { 40 } else { u32::from(!(100..140).contains(&round)) };
-    assert!(travelled(&flood) < travelled(&|_| 1));
+    // Forty rounds' worth comes at once, after forty rounds of silence that have slowed the run anyway.
+    let share = travelled(&flood) / travelled(&|_| 1);
+    assert!(share < 0.25, "{share}");
+}
+
+#[test]
+fn sgd_follows_a_gradient_that_every_row_shares_from_the_first_rounds() {
+    let mut run = Run::new(Rate::Sgd(0.1));
+    for round in 0..10 {
+        let sum: Vec<i32> = noise(round, 5).iter().map(|value| 100 + value).collect();
+        run.seal(&sum, 0.01, STATIONS);
+    }
+    let moves: Vec<f32> = run.params.iterate()[..24].iter().map(|weight| 0.5 - weight).collect();
+    let downhill = moves.iter().sum::<f32>() / 24f32.sqrt() / distance(&moves, &[0.0; 24]);
+    assert!(downhill > 0.9, "{downhill}");
 }
 
 #[test]

@@ -52,6 +52,14 @@ pub enum Command {
         #[arg(long, value_parser = humantime::parse_duration)]
         after: Option<Duration>,
     },
+    /// Move the run to this build's version of the protocol, once every station has the new build
+    Upgrade {
+        #[command(flatten)]
+        at: OperatorFolder,
+        /// Go on though some stations are away or have an older build. They wait until they have a newer one
+        #[arg(long)]
+        force: bool,
+    },
     /// Found a new council, when a majority of the old one is gone for good
     Recover {
         #[command(flatten)]
@@ -143,6 +151,7 @@ impl Command {
             }
             Command::Trust { at, name, .. } => set_trust(at.open()?, &name, Trust::Partial),
             Command::Finish { at, after } => finish(at.open()?, after),
+            Command::Upgrade { at, force } => upgrade(at.open()?, force),
             Command::Recover { at, accept_loss } => recover(at.open()?, accept_loss),
         }?;
         Ok(ExitCode::SUCCESS)
@@ -321,6 +330,12 @@ fn finish(mut operator: Operator, after: Option<Duration>) -> Result<()> {
         "The run has closed. `relaywood run` writes model.safetensors in each station's folder."
     );
     crate::output::undrained_in(&operator.metadata()).inspect(|warning| println!("{warning}"));
+    Ok(())
+}
+
+fn upgrade(mut operator: Operator, force: bool) -> Result<()> {
+    operator.upgrade(force)?;
+    println!("The run is at version {} of the protocol.", operator.metadata().admin.version);
     Ok(())
 }
 

@@ -1,5 +1,7 @@
 //! A run as its operator and its stations see it: real processes, and only the public commands.
 
+mod ten_days;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io::Write;
@@ -18,13 +20,21 @@ use safetensors::{Dtype, tensor::TensorView};
 struct Site {
     folder: tempfile::TempDir,
     running: BTreeMap<&'static str, Child>,
+    /// The folders whose commands are run by the release before this one.
+    older: BTreeSet<&'static str>,
 }
 
 impl Site {
+    fn new() -> Site {
+        let (running, older) = Default::default();
+        let site = Site { folder: tempfile::tempdir().unwrap(), running, older };
+        write_quadrants(4, &site.path("data"));
+        site
+    }
+
     /// Enrols `relays` with addresses and `leaves` without, and founds a run of them.
     fn found(relays: &[&str], leaves: &[&str], duration: &str) -> Site {
-        let site = Site { folder: tempfile::tempdir().unwrap(), running: BTreeMap::new() };
-        write_quadrants(4, &site.path("data"));
+        let site = Site::new();
         relays.iter().for_each(|name| site.enrol(name, true));
         leaves.iter().for_each(|name| site.enrol(name, false));
         let cards: Vec<_> = relays.iter().chain(leaves).map(|s| format!("{s}/card.toml")).collect();
@@ -37,7 +47,10 @@ impl Site {
     }
 
     fn command(&self, line: &str) -> Command {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_relaywood"));
+        let mut command = match line.split_whitespace().nth(1) {
+            Some(folder) if self.older.contains(folder) => ten_days::older_build(),
+            _ => Command::new(env!("CARGO_BIN_EXE_relaywood")),
+        };
         command.current_dir(self.folder.path()).args(line.split_whitespace());
         command
     }

@@ -58,6 +58,7 @@ pub use state::ledger::{Account, Ledger, Span};
 pub use state::roster::{Roster, Station, Trust};
 pub use state::seal::{Amendment, Coarse, Seal, Start};
 pub use state::update::{Entry, RoundParams, Update, Verdict, Weighting};
+pub use state::version::{Version, WrongBuild};
 pub use telemetry::{
     Bottleneck, Condition, Curve, Losses, Monitor, Overfitting, Percentiles, Repair, RunSummary,
     StationMetrics, StationStatus, Status, Stopwatch, TelemetryMessage, Timing,

@@ -27,8 +27,8 @@ use crate::tree::Tree;
 use crate::{
     AdminCommand, Chain, CouncilMessage, Event, File, Flip, Flush, FragmentId, Genesis, Halt,
     Heartbeat, Incarnation, Keys, Link, Message, Micros, MoveReason, Output, Ping, Rejection,
-    Remainder, Report, Round, Row, Schedule, SealedMetadata, StationId, Status, Ticket, View,
-    Write,
+    Remainder, Report, Round, Row, Schedule, SealedMetadata, StationId, Status, Ticket, Version,
+    View, Write,
 };
 
 /// What a node starts from, besides its disk.
@@ -110,7 +110,20 @@ impl Node {
             node.on_change(change);
         }
         node.follower.resume_logging();
+        node.check_version();
         node
+    }
+
+    /// Has the node pass for a build whose newest version is this one.
+    pub fn speak_up_to(&mut self, newest: Version) {
+        self.cx.newest = newest;
+        self.check_version();
+    }
+
+    fn check_version(&mut self) {
+        if let Err(build) = self.cx.newest.check(self.chain().metadata().admin.version) {
+            self.halt(Halt::WrongBuild(build));
+        }
     }
 
     /// The time given by [`poll_timeout`](Self::poll_timeout) has come.
@@ -240,6 +253,11 @@ impl Node {
     pub fn handle_command(&mut self, now: Micros, command: AdminCommand) -> Result<(), Rejection> {
         self.on_input(now);
         self.consensus.handle_command(&self.cx, self.follower.chain(), command)
+    }
+
+    /// The newest version that each station in reach speaks. Only the leader hears of them all.
+    pub fn builds(&self) -> Vec<(StationId, Version)> {
+        self.table.present(self.cx.now).map(|row| (row.station, row.newest)).collect()
     }
 
     /// The operator has connected to this station, and given it the start of a new epoch.
@@ -600,6 +618,7 @@ impl Node {
     /// The chain has moved, or the follower has found that its parent cannot move it.
     fn on_change(&mut self, change: Option<Change>) {
         let Some(change) = change else { return };
+        self.check_version();
         let place = self.place();
         let Node { cx, follower, origin, relay, consensus, guard, table, tree, pacing, .. } = self;
         let chain = follower.chain();

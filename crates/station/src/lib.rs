@@ -21,6 +21,7 @@ mod restore;
 mod shared;
 mod station;
 mod trainer;
+mod version;
 
 pub use config::{Config, Observer};
 pub use disk::prepare_state;
@@ -29,3 +30,4 @@ pub use identity::Identity;
 pub use net::{Listener, Outgoing, Pending, Stream, Tap, Tcp, Transport};
 pub use station::{Receipt, Station, Status};
 pub use trainer::{Reading, Trainer};
+pub use version::newest_version;

@@ -35,6 +35,7 @@ pub fn restore_node(
     };
     let mut node = Node::new(node_config, &mut read, now);
     failure.map_or(Ok(()), Err)?;
+    node.speak_up_to(crate::newest_version());
     state.halt.inspect(|cause| node.halt(*cause));
     // The first weights serve a restart before the first checkpoint too, if there is room for them.
     config.weights.take_if(|_| config.genesis.settings.layout.is_large());

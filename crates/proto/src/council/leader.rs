@@ -324,6 +324,7 @@ mod tests {
                 drained: false,
                 sample: Default::default(),
                 need: 0,
+                newest: Default::default(),
             };
             table.keep(0, row);
             let quorum = Quorum::new(chain.metadata(), &chain.metadata().council);

@@ -6,13 +6,15 @@ use rand::{SeedableRng, rngs::StdRng};
 
 use crate::io::effects::Effects;
 use crate::timers::FIRST_PERIOD;
-use crate::{EdgeId, Genesis, Keys, Micros, Round, Schedule, Settings, StationId};
+use crate::{EdgeId, Genesis, Keys, Micros, Round, Schedule, Settings, StationId, Version};
 
 /// This station's identity, its time and the queue of what it wants done.
 pub(crate) struct Context {
     pub me: StationId,
     pub genesis: Arc<Genesis>,
     pub keys: Box<dyn Keys>,
+    /// The newest version of the protocol that this station speaks.
+    pub newest: Version,
     pub rng: StdRng,
     /// The time of the latest input.
     pub now: Micros,
@@ -30,7 +32,7 @@ impl Context {
         now: Micros,
     ) -> Context {
         let (rng, effects) = (StdRng::seed_from_u64(seed), Effects::default());
-        Context { me, genesis, keys, rng, now, effects, needs_pass: true }
+        Context { me, genesis, keys, newest: Version::NEWEST, rng, now, effects, needs_pass: true }
     }
 
     pub fn settings(&self) -> &Settings {

@@ -18,6 +18,7 @@ use crate::state::follower::Follower;
 use crate::wire::ids::micros;
 use crate::{
     Chain, Entry, FragmentId, Incarnation, Metadata, Micros, Roster, Round, SECOND, StationId,
+    Version,
 };
 
 /// About the size of a row on the wire.
@@ -52,6 +53,8 @@ pub struct Row {
     /// The shortest round that its link and its processor could keep up with, in microseconds. Zero means
     /// that it cannot tell.
     pub need: u32,
+    /// The newest version of the protocol that its build speaks.
+    pub newest: Version,
 }
 
 impl Row {
@@ -76,6 +79,7 @@ impl Row {
             drained: chain.is_over(cx.settings()) && origin.is_drained(),
             sample: Sample { commit_latency_s: origin.commit_latency_s(), ..origin.sample() },
             need: u32::try_from(need).unwrap_or(u32::MAX),
+            newest: cx.newest,
         }
     }
 

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::state::certificates::{Certificate, has_sat};
 use crate::{
     Digest, Keys, Metadata, PublicKey, Rejection, Roster, Round, Seal, Signature, Station,
-    StationId, Trust,
+    StationId, Trust, Version,
 };
 
 /// What an operator can command.
@@ -33,6 +33,8 @@ pub enum Change {
         /// Whether the operator gives up any updates that have had receipts and that the founder lacks.
         accepts_loss: bool,
     },
+    /// The run goes on at this later version of the protocol.
+    Upgrade(Version),
 }
 
 /// The operator's signature on a command. It names the roster that results, so that the latest signature
@@ -63,6 +65,10 @@ pub struct AdminCommand {
 pub struct AdminState {
     /// The digest of the genesis. Signatures and certificates name it, so they are of no use in another run.
     pub run: Digest,
+    /// The version of the protocol that the run is at.
+    pub version: Version,
+    /// Room for what a later version keeps.
+    pub later: [Option<()>; 2],
     /// The operator's key. A run without one takes no commands, and never closes.
     pub operator: Option<PublicKey>,
     /// The latest command's signature.
@@ -108,6 +114,9 @@ pub enum CommandError {
     /// It is too late.
     #[error("the run has closed")]
     Closed,
+    /// A version never goes back.
+    #[error("the run is at version {0} already")]
+    NotNewer(Version),
 }
 
 impl CommandSignature {
@@ -206,7 +215,10 @@ impl Metadata {
             Change::Refound { founder, .. } if !roster.may_relay(*founder) => {
                 Err(CommandError::NoRelay)?
             }
-            Change::Refound { .. } | Change::Finish { .. } => {}
+            Change::Upgrade(version) if *version <= self.admin.version => {
+                Err(CommandError::NotNewer(self.admin.version))?
+            }
+            Change::Refound { .. } | Change::Finish { .. } | Change::Upgrade(_) => {}
         }
         roster.check_relays()?;
         Ok(CommandSignature {
@@ -226,6 +238,7 @@ impl Metadata {
             Change::Add(stations) => Arc::make_mut(&mut self.roster).0.extend_from_slice(stations),
             Change::Amend(id, station) => drop(self.admin.leaving.insert(*id, station.clone())),
             Change::Finish { at_s } => self.admin.finish_at_s = Some(*at_s),
+            Change::Upgrade(version) => self.admin.version = *version,
             Change::Refound { founder, accepts_loss } => {
                 self.council = vec![*founder];
                 // Each epoch starts its terms afresh.

@@ -94,6 +94,7 @@ impl Chain {
             ledger: Ledger::default(),
             admin: AdminState {
                 run: genesis.digest(),
+                version: genesis.settings.version,
                 operator: genesis.settings.operator,
                 ..AdminState::default()
             },

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::config::{COARSE_BURST, LONGEST_FULL_SWEEP_S, NOMINAL_BITS};
 use crate::wire::ids::seconds;
-use crate::{Digest, Layout, Micros, PublicKey, Roster, Sponsors, StationId};
+use crate::{Digest, Layout, Micros, PublicKey, Roster, Sponsors, StationId, Version};
 
 /// When a station passes on sums that are not sealed yet.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -84,6 +84,8 @@ impl Lockstep {
 /// The run's settings. Whatever is `None` the cluster chooses for itself.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Settings {
+    /// The version of the protocol at which the run starts.
+    pub version: Version,
     /// A description of the architecture, so that a station with another can be told what differs.
     pub model: String,
     /// The model's size and fragments.
@@ -159,6 +161,7 @@ impl Settings {
         let norm = weights.iter().map(|w| f64::from(*w).powi(2)).sum::<f64>().sqrt() as f32;
         let layout = Layout::choose(shapes, slowest_mbit);
         Settings {
+            version: Version::NEWEST,
             model: String::new(),
             stream: Stream::choose(&layout, slowest_mbit),
             layout,

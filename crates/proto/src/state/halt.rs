@@ -10,10 +10,11 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{File, Round, StationId};
+use crate::{File, Round, StationId, WrongBuild};
 
-/// The version of what the state files hold. Raise it whenever the encoding of a record changes.
-pub const STATE_VERSION: u8 = 3;
+/// The version of what the state files hold. A build must go on reading those of the last release,
+/// of which `crates/cli/tests/old-run` has a sample.
+pub const STATE_VERSION: u8 = 4;
 
 /// Why a station has halted. The message names the remedy.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
@@ -73,6 +74,9 @@ pub enum Halt {
          restart. If it halts again at once, move its state folder away and restart"
     )]
     FaultyMachine(Corruption),
+    /// The run's version is not one of this build's.
+    #[error("{0}. Nothing has been erased")]
+    WrongBuild(WrongBuild),
 }
 
 /// What a station has found corrupt in itself.
@@ -108,6 +112,7 @@ impl Halt {
             Halt::BadSeal { .. } => "bad_seal",
             Halt::Corrupt(_) => "corrupt",
             Halt::FaultyMachine(_) => "faulty_machine",
+            Halt::WrongBuild(_) => "wrong_build",
         }
     }
 }

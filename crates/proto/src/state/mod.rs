@@ -21,3 +21,4 @@ pub(crate) mod seal;
 pub(crate) mod seal_log;
 pub(crate) mod storage;
 pub(crate) mod update;
+pub(crate) mod version;

@@ -5,13 +5,17 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use relaywood_proto::{Chain, Digest, Genesis, Metadata, SealedMetadata};
+use relaywood_proto::{Chain, Digest, Genesis, Metadata, STATE_VERSION, SealedMetadata};
 use serde::{Deserialize, Serialize};
 
 use crate::disk::replace_file;
-use crate::{Error, Result};
+use crate::{Error, Result, newest_version};
 
 const RUN: &str = "run";
+/// The file has this, the version of the state files, a digest of the rest, and the rest.
+const MAGIC: &[u8] = b"rlywood";
+const OTHER_VERSION: &str =
+    "another release of Relaywood wrote it: install the one that the run's operator uses";
 
 /// The run, as the operator last saw it.
 #[derive(Clone, Serialize, Deserialize)]
@@ -34,15 +38,22 @@ impl Invitation {
     pub fn load(folder: &Path) -> Result<Invitation> {
         let path = folder.join(RUN);
         let bytes = fs::read(&path).map_err(Error::disk("read", &path))?;
+        let version = bytes.strip_prefix(MAGIC).and_then(<[u8]>::split_first);
+        let Some((&STATE_VERSION, rest)) = version else {
+            return Err(Error::bad_file(&path, OTHER_VERSION));
+        };
         let whole =
-            bytes.split_first_chunk().filter(|(sum, body)| Digest::of_bytes(body).0 == **sum);
-        let invitation = whole.and_then(|(_, body)| postcard::from_bytes(body).ok());
-        invitation.ok_or_else(|| Error::bad_file(&path, "damaged, or made by another version"))
+            rest.split_first_chunk().filter(|(sum, body)| Digest::of_bytes(body).0 == **sum);
+        let (_, body) = whole.ok_or_else(|| Error::bad_file(&path, "it is damaged"))?;
+        let invitation: Invitation =
+            postcard::from_bytes(body).map_err(|_| Error::bad_file(&path, OTHER_VERSION))?;
+        let spoken = newest_version().check(invitation.metadata().admin.version);
+        spoken.map(|()| invitation).map_err(|build| Error::bad_file(&path, build))
     }
 
     pub fn save(&self, folder: &Path) -> Result<()> {
         let body = postcard::to_stdvec(self).expect("the protocol's types always encode");
-        let bytes = [&Digest::of_bytes(&body).0[..], &body].concat();
+        let bytes = [MAGIC, &[STATE_VERSION], &Digest::of_bytes(&body).0, &body].concat();
         replace_file(&folder.join(RUN), |file| file.write_all(&bytes))
     }
 

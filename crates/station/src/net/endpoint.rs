@@ -62,7 +62,8 @@ impl Endpoint {
         let handshake = async {
             let stream = self.transport.dial(peer, address).await?;
             let mut stream = self.tls.connect(stream, &key).await?;
-            greeting::send(&mut stream, &Hello::new(self.run)).await?;
+            let version = self.shared.node.lock().chain().metadata().admin.version;
+            greeting::send(&mut stream, &Hello::new(self.run, version)).await?;
             Ok(stream)
         };
         timeout(HANDSHAKE_LIMIT, handshake).await?

@@ -2,21 +2,25 @@
 
 use std::io;
 
-use relaywood_proto::{Digest, Metadata, PublicKey, StationId};
+use relaywood_proto::{Digest, Metadata, PublicKey, StationId, Version, WrongBuild};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
-/// It changes whenever two builds could no longer understand each other.
-const VERSION: u32 = 6;
+use crate::newest_version;
+
 /// The most that a caller can make a station buffer before it has been admitted.
 pub const MAX_GREETING_LEN: usize = 1 << 10;
 
-/// From the end that dialled. Its messages may follow at once, which saves a round trip.
+/// From the end that dialled. Its messages may follow at once, which saves a round trip. Every
+/// version's hello starts like this one, so that any two builds can tell each other what is wrong.
 #[derive(Serialize, Deserialize)]
 pub struct Hello {
-    version: u32,
+    /// The newest version that the caller speaks.
+    newest: Version,
     run: Digest,
+    /// The run's version, as far as the caller knows.
+    version: Version,
 }
 
 /// From the end that was dialled: a welcome, or the reason why not.
@@ -30,8 +34,8 @@ pub enum Caller {
 }
 
 impl Hello {
-    pub fn new(run: Digest) -> Hello {
-        Hello { version: VERSION, run }
+    pub fn new(run: Digest, version: Version) -> Hello {
+        Hello { newest: newest_version(), run, version }
     }
 
     /// Who is calling, if they belong here.
@@ -41,12 +45,18 @@ impl Hello {
         run: Digest,
         metadata: &Metadata,
     ) -> Result<Caller, String> {
-        if self.version != VERSION {
-            let theirs = self.version;
-            return Err(format!("it speaks version {VERSION} of the protocol, and you {theirs}"));
-        }
         if self.run != run {
             return Err(format!("it is in run {run:?}, and you are in run {:?}", self.run));
+        }
+        let version = metadata.admin.version;
+        if self.newest < version {
+            return Err(WrongBuild { run: version, newest: self.newest }.to_string());
+        }
+        if newest_version() < self.version {
+            return Err(format!(
+                "its build is too old for version {} of the protocol",
+                self.version
+            ));
         }
         if metadata.admin.operator == Some(*key) {
             return Ok(Caller::Operator);

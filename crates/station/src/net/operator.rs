@@ -3,7 +3,7 @@
 use std::io;
 
 use relaywood_proto::{
-    AdminCommand, Digest, Micros, Node, Roster, SealedMetadata, StationId, Status,
+    AdminCommand, Metadata, Micros, Node, SealedMetadata, StationId, Status, Version,
 };
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +26,8 @@ pub enum Request {
     AdminCommand(Box<AdminCommand>),
     /// Go on from this metadata, under a new council.
     Refound(Box<SealedMetadata>),
+    /// Say which versions the stations speak. Only the leader knows of them all.
+    Builds,
 }
 
 /// Every reply has the station's status, taken after it has dealt with the request.
@@ -33,7 +35,21 @@ pub enum Request {
 pub struct Reply {
     pub status: Status,
     pub epoch: u32,
-    pub metadata: Option<SealedMetadata>,
+    pub found: Found,
+}
+
+/// What was asked for besides.
+#[derive(Serialize, Deserialize)]
+pub enum Found {
+    Nothing,
+    Metadata(Box<SealedMetadata>),
+    Builds(Vec<(StationId, Version)>),
+}
+
+impl Found {
+    pub fn metadata(self) -> Option<SealedMetadata> {
+        if let Found::Metadata(metadata) = self { Some(*metadata) } else { None }
+    }
 }
 
 /// The station's side, once the caller has proved to be the operator.
@@ -47,27 +63,31 @@ pub async fn serve(stream: &mut TlsConnection, shared: &Shared) -> io::Result<()
 }
 
 fn answer(node: &mut Node, now: Micros, request: Request) -> Result<Reply, String> {
-    let metadata = match request {
-        Request::Status => Ok(None),
-        Request::Metadata => Ok(node.chain().sealed_metadata()),
-        Request::AdminCommand(command) => node.handle_command(now, *command).map(|()| None),
-        Request::Refound(start) => node.handle_refounding(now, *start).map(|()| None),
+    let nothing = |()| Found::Nothing;
+    let found = match request {
+        Request::Status => Ok(Found::Nothing),
+        Request::Metadata => {
+            Ok(node.chain().sealed_metadata().map(Box::new).map_or(Found::Nothing, Found::Metadata))
+        }
+        Request::AdminCommand(command) => node.handle_command(now, *command).map(nothing),
+        Request::Refound(start) => node.handle_refounding(now, *start).map(nothing),
+        Request::Builds => Ok(Found::Builds(node.builds())),
     };
-    let metadata = metadata.map_err(|rejection| format!("the request {rejection}"))?;
-    Ok(Reply { status: node.status(), epoch: node.chain().metadata().admin.epoch(), metadata })
+    let found = found.map_err(|rejection| format!("the request {rejection}"))?;
+    Ok(Reply { status: node.status(), epoch: node.chain().metadata().admin.epoch(), found })
 }
 
 /// The operator's side.
 pub async fn ask(
     tls: &Tls,
-    (run, roster): (Digest, &Roster),
+    Metadata { roster, admin, .. }: &Metadata,
     station: StationId,
     request: &Request,
 ) -> io::Result<Reply> {
     let entry = &roster.0[station.index()];
     let address = entry.address.as_ref().ok_or_else(|| io::Error::other("it only dials out"))?;
     let mut stream = tls.connect(Tcp.dial(station, address).await?, &entry.key).await?;
-    greeting::send(&mut stream, &Hello::new(run)).await?;
+    greeting::send(&mut stream, &Hello::new(admin.run, admin.version)).await?;
     greeting::receive::<Answer>(&mut stream, MAX_GREETING_LEN).await?.map_err(io::Error::other)?;
     greeting::send(&mut stream, request).await?;
     greeting::receive::<Result<Reply, String>>(&mut stream, MAX_LEN)

@@ -43,7 +43,7 @@ async fn call(genesis: &Genesis, who: u8, run: Digest) -> Answer {
     let stream = Tcp.dial(StationId(0), address).await.unwrap();
     let tls = Tls::new(&identity(who), Arc::default());
     let mut stream = tls.connect(stream, &identity(HOST).public_key()).await.unwrap();
-    greeting::send(&mut stream, &Hello::new(run)).await.unwrap();
+    greeting::send(&mut stream, &Hello::new(run, genesis.settings.version)).await.unwrap();
     greeting::receive(&mut stream, MAX_GREETING_LEN).await.unwrap()
 }
 

@@ -73,6 +73,7 @@ impl Operator {
         identity.save(&key_path)?;
         let mut settings = architecture.settings(&weights, &roster, rate, planned_s);
         settings.operator = Some(identity.public_key());
+        settings.version = crate::newest_version();
         adjust(&mut settings);
         let genesis = Arc::new(Genesis::new(name, settings, roster, &weights, |_| true));
         invitation::copy(&start, &Invitation::weights_in(&folder))?;

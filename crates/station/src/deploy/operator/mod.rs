@@ -7,6 +7,7 @@ mod proofs;
 mod recovery;
 mod requests;
 mod stability;
+mod upgrade;
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -156,8 +157,7 @@ impl Operator {
 
     /// A station's metadata, if it gives any that the genesis vouches for.
     fn fetch_metadata(&self, station: StationId) -> Result<Option<SealedMetadata>> {
-        let reply = self.ask(vec![station], Request::Metadata)?.pop();
-        Ok(reply.and_then(|(_, reply)| reply.ok()?.metadata).filter(|one| self.is_genuine(one)))
+        Ok(self.find(station, Request::Metadata)?.metadata().filter(|one| self.is_genuine(one)))
     }
 
     fn is_genuine(&self, sealed_metadata: &SealedMetadata) -> bool {

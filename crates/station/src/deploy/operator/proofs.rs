@@ -18,7 +18,7 @@ impl Operator {
         let asked = self.ask(doubted(roster, &replies), Request::Metadata)?;
         let mut proofs = BTreeMap::new();
         for (station, reply) in asked {
-            let proof = reply.ok().and_then(|reply| reply.metadata);
+            let proof = reply.ok().and_then(|reply| reply.found.metadata());
             let proof = proof.filter(|proof| self.is_genuine(proof));
             proofs.insert(station, proof.as_ref().map(Claim::shown_by).unwrap_or_default());
         }
@@ -86,7 +86,7 @@ mod tests {
             [(0, 9, 7), (0, 10, 8), (0, 10, 8), (99, 1, 1), (0, 11, 8), (0, 9, 99), (0, 3, 2)];
         let reply = |(epoch, round, stable)| {
             let status = Status { round: Round(round), stable: Round(stable), ..Status::default() };
-            Ok(Reply { status, epoch, metadata: None })
+            Ok(Reply { status, epoch, found: crate::net::Found::Nothing })
         };
         let mut replies = (0..).map(StationId).zip(said.map(reply)).collect();
         let roster = Roster((0..7).map(station).collect());

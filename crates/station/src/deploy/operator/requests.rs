@@ -9,7 +9,7 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
 use super::Operator;
-use crate::net::{Reply, Request, Tls, ask};
+use crate::net::{Found, Reply, Request, Tls, ask};
 use crate::{Error, Result};
 
 const REQUEST_LIMIT: Duration = Duration::from_secs(5);
@@ -22,6 +22,12 @@ impl Operator {
         self.ask_until(stations, request, |_| false)
     }
 
+    /// What one station finds in answer to a request. It is nothing if the station fails to reply.
+    pub(super) fn find(&self, station: StationId, request: Request) -> Result<Found> {
+        let reply = self.ask(vec![station], request)?.pop().and_then(|(_, reply)| reply.ok());
+        Ok(reply.map_or(Found::Nothing, |reply| reply.found))
+    }
+
     /// Stops waiting for the others at the first reply that `is_enough`.
     pub(super) fn ask_until(
         &self,
@@ -31,17 +37,16 @@ impl Operator {
     ) -> Result<Replies> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
         let runtime = runtime.map_err(Error::Threads)?;
-        let (run, roster) = (self.genesis().digest(), self.metadata().roster);
         let tls = Tls::new(&self.identity, Arc::default());
-        let common = Arc::new((tls, roster, request, Semaphore::new(MAX_REQUESTS)));
+        let common = Arc::new((tls, self.metadata(), request, Semaphore::new(MAX_REQUESTS)));
         let mut requests = JoinSet::new();
         for station in stations {
             let common = common.clone();
             let task = async move {
-                let (tls, roster, request, turns) = &*common;
+                let (tls, metadata, request, turns) = &*common;
                 let _turn = turns.acquire().await;
                 let reply =
-                    tokio::time::timeout(REQUEST_LIMIT, ask(tls, (run, roster), station, request));
+                    tokio::time::timeout(REQUEST_LIMIT, ask(tls, metadata, station, request));
                 (station, reply.await.unwrap_or_else(|late| Err(late.into())))
             };
             requests.spawn_on(task, runtime.handle());

@@ -64,6 +64,7 @@ are from the code of the time. [results.md](results.md) has the latest ones.
 - [coarse-stream.md](coarse-stream.md): rounded changes outward, and an optimiser that only the council keeps
 - [large-model-preconditioner.md](large-model-preconditioner.md): what the new step cost a large model, and rounds that were too short
 - [averaging.md](averaging.md): our own coder, threads, and the race with gloo and hivemind
+- [long-runs.md](long-runs.md): upgrades without a stop, and the way back to a checkpoint
 
 **Testing**
 

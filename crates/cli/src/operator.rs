@@ -10,7 +10,7 @@ use relaywood_proto::{
     Change, Direction, Forecast, Genesis, Limit, Plan, Settings, Station, StationId, Stream, Trust,
 };
 use relaywood_station::Error;
-use relaywood_station::deploy::{Card, Founding, Operator};
+use relaywood_station::deploy::{Card, Folder, Founding, Operator};
 use relaywood_task::Mlp;
 
 use crate::output::duration;
@@ -51,6 +51,20 @@ pub enum Command {
         /// Train this much longer first, with the rate falling to match, as in "30m"
         #[arg(long, value_parser = humantime::parse_duration)]
         after: Option<Duration>,
+    },
+    /// Change the learning rate from now on
+    Rate {
+        #[command(flatten)]
+        at: OperatorFolder,
+        /// What the founding rate is multiplied by, as in 0.5. With 1 it is as it was at first
+        factor: f32,
+    },
+    /// Take the model back to a checkpoint, and train on from there
+    RollBack {
+        #[command(flatten)]
+        at: OperatorFolder,
+        /// The checkpoint, as safetensors: see `relaywood export --older`
+        checkpoint: PathBuf,
     },
     /// Move the run to this build's version of the protocol, once every station has the new build
     Upgrade {
@@ -99,10 +113,14 @@ pub struct Found {
     #[command(flatten)]
     cards: Cards,
     /// The model's first weights, as safetensors
-    #[arg(long, value_name = "FILE", required_unless_present = "mlp", conflicts_with = "mlp")]
+    #[arg(long, value_name = "FILE", required_unless_present_any = ["mlp", "from"])]
     weights: Option<PathBuf>,
+    /// A station's folder in an old run, whose model and optimiser's settings the new run takes over.
+    /// The weights are its latest, unless --weights gives others
+    #[arg(long, value_name = "FOLDER")]
+    from: Option<PathBuf>,
     /// Or the built-in MLP: its features, hidden widths and classes, as in 32,64,64,10
-    #[arg(long, value_name = "WIDTHS", value_delimiter = ',')]
+    #[arg(long, value_name = "WIDTHS", value_delimiter = ',', conflicts_with_all = ["weights", "from"])]
     mlp: Vec<NonZeroUsize>,
     /// How long training is meant to take, as in "10d" or "90s". The rate falls towards the end
     #[arg(long, value_parser = humantime::parse_duration, required_unless_present = "steps")]
@@ -151,6 +169,8 @@ impl Command {
             }
             Command::Trust { at, name, .. } => set_trust(at.open()?, &name, Trust::Partial),
             Command::Finish { at, after } => finish(at.open()?, after),
+            Command::Rate { at, factor } => rate(at.open()?, factor),
+            Command::RollBack { at, checkpoint } => roll_back(at.open()?, &checkpoint),
             Command::Upgrade { at, force } => upgrade(at.open()?, force),
             Command::Recover { at, accept_loss } => recover(at.open()?, accept_loss),
         }?;
@@ -179,8 +199,8 @@ impl Found {
         let founding = Founding {
             name: self.name.clone().unwrap_or(folder_name),
             stations: self.cards.load()?,
-            weights: self.weights.clone().map_or_else(|| self.write_mlp(scratch.path()), Ok)?,
-            rate: self.rate.or(self.weights.is_none().then_some(0.1)),
+            weights: self.first_weights(scratch.path())?,
+            rate: self.rate.or((!self.mlp.is_empty()).then_some(0.1)),
             planned_s: self.duration.map_or(Settings::NO_DEADLINE_S, |time| time.as_secs_f32()),
         };
         let operator = Operator::found(folder, founding, |settings| {
@@ -199,6 +219,18 @@ impl Found {
         println!("Training begins once the council is up: {}.", council.join(", "));
         println!("Send {} to every station.", operator.invitation().display());
         Ok(())
+    }
+
+    fn first_weights(&self, scratch: &Path) -> Result<PathBuf> {
+        match (&self.from, &self.weights) {
+            (Some(old), weights) => {
+                let path = scratch.join("start.safetensors");
+                Folder::open(old)?.export_start(weights.as_deref(), &path)?;
+                Ok(path)
+            }
+            (None, Some(weights)) => Ok(weights.clone()),
+            (None, None) => self.write_mlp(scratch),
+        }
     }
 
     fn write_mlp(&self, folder: &Path) -> Result<PathBuf> {
@@ -330,6 +362,29 @@ fn finish(mut operator: Operator, after: Option<Duration>) -> Result<()> {
         "The run has closed. `relaywood run` writes model.safetensors in each station's folder."
     );
     crate::output::undrained_in(&operator.metadata()).inspect(|warning| println!("{warning}"));
+    Ok(())
+}
+
+fn rate(mut operator: Operator, factor: f32) -> Result<()> {
+    operator.command(|operator| {
+        Ok((operator.metadata().admin.rate_factor != Some(factor)).then_some(Change::Rate(factor)))
+    })?;
+    let rate = operator.genesis().settings.optimizer.rate;
+    println!(
+        "The rate is now {}, before the schedule. It was founded as {rate}.",
+        rate.times(factor)
+    );
+    Ok(())
+}
+
+fn roll_back(mut operator: Operator, checkpoint: &Path) -> Result<()> {
+    println!("Rolling back. If this is cut short, give the same command again.");
+    let round = operator.roll_back(checkpoint)?;
+    println!(
+        "The model was {} after round {round}, and trains on from there.",
+        checkpoint.display()
+    );
+    println!("The clock has not gone back: `relaywood finish --after` can give the run more time.");
     Ok(())
 }
 

@@ -43,6 +43,9 @@ pub enum Command {
         folder: PathBuf,
         /// The file to write
         to: PathBuf,
+        /// Take the checkpoint of up to one or two hours ago
+        #[arg(long, value_name = "HOURS", value_parser = clap::value_parser!(u8).range(1..=2))]
+        older: Option<u8>,
     },
 }
 
@@ -98,10 +101,13 @@ impl Command {
                 );
             }
             Command::Run(run) => run.run()?,
-            Command::Export { folder, to } => {
-                let exported = Folder::open(&folder)?.export(&to)?;
-                let what =
-                    if exported.is_final { "the final model" } else { "the latest checkpoint" };
+            Command::Export { folder, to, older } => {
+                let folder = Folder::open(&folder)?;
+                let (exported, what) = match older {
+                    Some(hours) => (folder.export_older(hours, &to)?, "an older checkpoint"),
+                    None => (folder.export(&to)?, "the latest checkpoint"),
+                };
+                let what = if exported.is_final { "the final model" } else { what };
                 println!("Wrote {what}, of round {}, to {}", exported.round, to.display());
                 if !exported.is_final && exported.whole_until < exported.round {
                     println!(

@@ -5,9 +5,9 @@ mod ten_days;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io::Write;
-use std::net::TcpListener;
+use std::net::{Ipv4Addr, TcpListener};
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command};
+use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use relaywood_proto::UpdateId;
@@ -72,7 +72,9 @@ impl Site {
     }
 
     fn enrol(&self, name: &str, has_address: bool) {
-        let port = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+        // On the usual address, anything might take the port before the station does.
+        let host = Ipv4Addr::new(127, 3, rand::random(), rand::random_range(1..255));
+        let port = TcpListener::bind((host, 0)).unwrap().local_addr().unwrap();
         let address = if has_address { format!("--address {port}") } else { String::new() };
         self.ok(&format!("enrol {name} --name {name} --region {} {address}", name.as_bytes()[0]));
     }
@@ -174,7 +176,12 @@ fn write_quadrants(features: usize, path: &Path) {
 }
 
 fn write_data(x: Vec<f32>, features: usize, path: &Path) {
-    let class = |row: &[f32]| i64::from(row[0] > 0.0) * 2 + i64::from(row[1] > 0.0);
+    write_labelled(x, features, 0, path);
+}
+
+/// The bits of `flipped` are wrong in every label.
+fn write_labelled(x: Vec<f32>, features: usize, flipped: i64, path: &Path) {
+    let class = |row: &[f32]| (i64::from(row[0] > 0.0) * 2 + i64::from(row[1] > 0.0)) ^ flipped;
     let y: Vec<u8> = x.chunks(features).map(class).flat_map(i64::to_le_bytes).collect();
     let x: Vec<u8> = x.into_iter().flat_map(f32::to_le_bytes).collect();
     let x = TensorView::new(Dtype::F32, vec![400, features], &x).unwrap();

@@ -55,6 +55,7 @@ pub use state::genesis::{Genesis, Lockstep, Relaying, Settings, Stream};
 pub use state::halt::{Corruption, Halt, STATE_VERSION};
 pub use state::layout::Layout;
 pub use state::ledger::{Account, Ledger, Span};
+pub use state::rollback::Rollback;
 pub use state::roster::{Roster, Station, Trust};
 pub use state::seal::{Amendment, Coarse, Seal, Start};
 pub use state::update::{Entry, RoundParams, Update, Verdict, Weighting};

@@ -255,6 +255,17 @@ impl Node {
         self.consensus.handle_command(&self.cx, self.follower.chain(), command)
     }
 
+    /// The operator has brought a fragment of a [`Rollback`](crate::Rollback)'s checkpoint, or only asks.
+    /// If this station leads and lacks any, it says which to bring next.
+    pub fn handle_checkpoint(
+        &mut self,
+        now: Micros,
+        part: Option<(FragmentId, Vec<f32>)>,
+    ) -> Result<Option<FragmentId>, Rejection> {
+        self.on_input(now);
+        self.consensus.sealer_mut().map_or(Ok(None), |sealer| sealer.take_checkpoint(part))
+    }
+
     /// The newest version that each station in reach speaks. Only the leader hears of them all.
     pub fn builds(&self) -> Vec<(StationId, Version)> {
         self.table.present(self.cx.now).map(|row| (row.station, row.newest)).collect()

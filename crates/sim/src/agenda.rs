@@ -29,6 +29,9 @@ pub(crate) enum Action {
     /// Have the operator change a station's trust.
     ChangeTrust(StationId),
     EndTraining(Micros),
+    Steer(crate::Steer),
+    /// Have the operator offer the leader a rollback's checkpoint.
+    BringCheckpoint,
     /// Copy every disk, for a later fault to put back.
     CopyDisks,
 }

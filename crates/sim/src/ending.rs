@@ -47,6 +47,7 @@ impl Scenario {
             new_ends.push((dice.random_range(end..scenario.calm_at), later));
         }
         scenario.operator = Some(Operator { new_ends, ends_in_storm: true, ..Operator::default() });
+        scenario.draw_steering();
         scenario
     }
 }
@@ -62,6 +63,7 @@ impl World {
     pub(crate) fn await_close(&mut self) -> Checked {
         self.record.phase = Phase::Recovery;
         self.await_calm(progress::is_over)?;
+        self.await_rollback()?;
         self.await_calm(|world| progress::has_drained(world, Micros::MAX))?;
         let last = self.record.round();
         self.await_calm(|world| progress::is_stable(world, last))?;

@@ -38,6 +38,7 @@ mod record;
 mod rescue;
 mod scenario;
 mod soak;
+mod steering;
 mod sweep;
 mod trainer;
 mod upheaval;
@@ -53,6 +54,7 @@ pub use operator::Operator;
 pub use record::{Record, Tally};
 pub use scenario::{Machine, Scenario};
 pub use soak::{Sizes, soak};
+pub use steering::Steer;
 pub use sweep::{Draw, run_seed, sweep};
 pub use world::World;
 

@@ -9,7 +9,7 @@ use relaywood_proto::{
 use crate::check::{Checked, Violation, progress};
 use crate::keys::FakeKeys;
 use crate::network::Barrier;
-use crate::{Dice, Happening, Scenario, Target, World};
+use crate::{Dice, Happening, Scenario, Steer, Target, World};
 
 /// The operator's key is that of a station that no roster reaches.
 pub(crate) const OPERATOR: FakeKeys = FakeKeys(StationId(u32::MAX));
@@ -25,6 +25,8 @@ pub struct Operator {
     pub ends_in_storm: bool,
     /// When a command to finish is given, and how much longer it lets training go on.
     pub new_ends: Vec<(Micros, Micros)>,
+    /// When the run is upgraded, given another rate or rolled back.
+    pub steering: Vec<(Micros, Steer)>,
 }
 
 impl Operator {

@@ -57,6 +57,8 @@ impl World {
             self.recover()?;
         }
 
+        self.await_rollback()?;
+
         self.record.phase = Phase::Steady;
         let sweep = u64::from(self.record.layout.fragments);
         let last =

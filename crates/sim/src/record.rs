@@ -242,6 +242,9 @@ impl Record {
     pub fn tally(&self) -> Tally {
         let abandoned = self.abandoned().count() as u64;
         let mut tally = Tally { rounds: self.round().0, abandoned, ..self.tally };
+        let arrives = |one: &&Amendment| matches!(one, Amendment::RollBack { is_last: true, .. });
+        let amendments = self.seals.iter().flat_map(|sealed| &sealed.seal.amendments);
+        tally.rollbacks = amendments.filter(arrives).count() as u64;
         for accepted in self.updates.values() {
             tally.accepted += 1;
             match accepted.fate {
@@ -292,6 +295,8 @@ pub struct Tally {
     pub catch_ups: u64,
     /// The operator's commands that were carried out.
     pub commands: u64,
+    /// Rollbacks that arrived.
+    pub rollbacks: u64,
     /// New councils that the operator founded.
     pub refoundings: u64,
     /// Seals that were abandoned before they were stable.
@@ -321,6 +326,7 @@ impl AddAssign for Tally {
         self.demotions += other.demotions;
         self.catch_ups += other.catch_ups;
         self.commands += other.commands;
+        self.rollbacks += other.rollbacks;
         self.refoundings += other.refoundings;
         self.abandoned += other.abandoned;
         self.waited += other.waited;

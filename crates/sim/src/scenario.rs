@@ -155,6 +155,7 @@ impl Scenario {
         }
         scenario.draw_amnesia();
         scenario.draw_stream();
+        scenario.draw_steering();
         scenario
     }
 

@@ -67,6 +67,9 @@ impl World {
         for (at, after) in scenario.operator.iter().flat_map(|operator| &operator.new_ends) {
             agenda.add(*at, Action::EndTraining(*after));
         }
+        for (at, steer) in scenario.operator.iter().flat_map(|operator| &operator.steering) {
+            agenda.add(*at, Action::Steer(*steer));
+        }
         World {
             dice: Dice::seed_from_u64(scenario.seed ^ 0x776f_726c),
             network: Network::new(&scenario),
@@ -180,6 +183,8 @@ impl World {
             Action::Inject(fault) => return self.inject(*fault),
             Action::ChangeTrust(id) => return self.change_trust(id),
             Action::EndTraining(after) => return self.end_training(after),
+            Action::Steer(steer) => return self.steer(steer),
+            Action::BringCheckpoint => return self.bring_checkpoint(),
             Action::CopyDisks => self.copy_disks(),
         }
         Ok(())

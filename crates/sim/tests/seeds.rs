@@ -19,6 +19,7 @@ fn the_first_seeds_keep_every_promise() {
         tally.commands,
         tally.flips_reported,
         tally.refoundings,
+        tally.rollbacks,
         tally.abandoned,
     ];
     assert!(reached.iter().all(|count| *count > 0), "the seeds have gone soft: {tally:?}");

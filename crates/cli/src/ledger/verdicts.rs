@@ -71,7 +71,7 @@ impl Ledger {
                 let (bound, weight) = (round_params.staleness_bound, round_params.weight(verdict));
                 format!("older than the bound of {bound} sweeps, so weighted by {weight:.3}")
             }),
-            Verdict::Refused { .. } => Some(refusal_reason(round_params)),
+            Verdict::Refused { .. } => Some(refusal_reason(verdict, round_params)),
         };
         let origin = id.origin;
         if self.json {

@@ -241,7 +241,8 @@ impl Leader {
         }
         // A command to train for longer may have been proposed, and not have committed yet.
         let is_over = chain.is_over(cx.settings()) && sealer.is_overtime(cx.now, cx.settings());
-        if !is_over || metadata.admin.closed {
+        // Halfway back to a checkpoint, the model is of no use.
+        if !is_over || metadata.admin.closed || metadata.admin.pending_rollback().is_some() {
             self.closable_at = None;
             return None;
         }

@@ -287,7 +287,8 @@ impl Guard {
             && settings.lockstep.is_none()
             && roster.is_trusted(cx.me)
             && roster.iter().any(|(id, _)| !roster.is_trusted(id));
-        if !is_on {
+        // The way back to a checkpoint is nobody's work, and undoes what came before.
+        if !is_on || applied.seal.stride().is_some() {
             return self.work = None;
         }
         let fragment = follower.fragment(chain.layout().fragment_of(round));

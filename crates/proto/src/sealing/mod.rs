@@ -13,4 +13,5 @@ pub(crate) mod participation;
 pub(crate) mod period;
 pub(crate) mod sealer;
 pub(crate) mod table;
+mod way_back;
 pub(crate) mod widths;

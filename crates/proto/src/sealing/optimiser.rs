@@ -21,6 +21,12 @@ pub(crate) struct Led {
 }
 
 impl Led {
+    /// For a change that no optimiser made. The council forgets the one that it had.
+    pub fn without_optimiser(seal: &Seal, change: Vector) -> Led {
+        let coarse = Coarse { change: change.digest(), optimiser: None, start: Start::Fresh };
+        Led { coarse, after: None, change: change.into(), given: (None, seal.unit(), seal.sum) }
+    }
+
     /// Checks a seal and its sum, as they have been decoded from the proposal's bytes.
     pub fn audit(&self, seal: &Seal, sum: &Vector) -> Result<(), Corruption> {
         let is_same = self.given == (seal.step, seal.unit(), sum.digest())

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use relaywood_optim::{COARSE_QUANT_STEP, Conditions, Powers, Recipe, Survey, tune};
+use relaywood_optim::{COARSE_QUANT_STEP, Conditions, Move, Powers, Recipe, Survey, tune};
 
 use crate::config::{
     COARSE_BITS, KEPT_STEP_SHARE, MAX_ARREARS, MAX_OPENED, MAX_WINDOW, NOMINAL_BITS,
@@ -15,10 +15,11 @@ use crate::config::{
 };
 use crate::relay::sums::{Open, Sum};
 use crate::sealing::keeper::Keeper;
-use crate::sealing::optimiser::Optimiser;
+use crate::sealing::optimiser::{Led, Optimiser};
 use crate::sealing::participation::Participation;
 use crate::sealing::period::{self, Needs};
 use crate::sealing::table::Summary;
+use crate::sealing::way_back::WayBack;
 use crate::sealing::widths::Widths;
 use crate::state::bound::bounded;
 use crate::state::replay::{Proposal, audit};
@@ -27,8 +28,8 @@ use crate::timers::{FIRST_PERIOD, NEW_LEADER_WAIT};
 use crate::wire::ids::{micros, seconds};
 use crate::{
     Amendment, Chain, Corruption, Digest, Entry, FragmentId, Keys, MS, Micros, PackedManifest,
-    Report, Round, RoundParams, SECOND, Schedule, Seal, Settings, Signature, StationId, Vector,
-    Verdict,
+    Rejection, Report, Round, RoundParams, SECOND, Schedule, Seal, Settings, Signature, StationId,
+    Vector, Verdict,
 };
 
 /// What the sealer reads from the rest of the node.
@@ -80,6 +81,7 @@ pub(crate) struct Sealer {
     cap_fell_at: Round,
     participation: Participation,
     powers: Powers,
+    way_back: WayBack,
 }
 
 impl Sealer {
@@ -93,7 +95,10 @@ impl Sealer {
         let is_coarse = head.is_some_and(|seal| seal.coarse.is_some());
         let at =
             old.map_or(now, |old| old.close(round)).clamp(now - MAX_ARREARS * period, now + period);
+        let mut way_back = WayBack::default();
+        way_back.follow(chain);
         Sealer {
+            way_back,
             tip: chain.clone(),
             first_round: round,
             ahead: BTreeMap::new(),
@@ -165,6 +170,15 @@ impl Sealer {
         self.ahead.get(&round)?.optimiser.as_ref()
     }
 
+    /// Takes a fragment of the operator's checkpoint, if one is given, and says which is wanted next.
+    pub fn take_checkpoint(
+        &mut self,
+        part: Option<(FragmentId, Vec<f32>)>,
+    ) -> Result<Option<FragmentId>, Rejection> {
+        part.map_or(Ok(()), |(id, weights)| self.way_back.take(&self.tip, id, weights))?;
+        Ok(self.way_back.wanted(&self.tip))
+    }
+
     pub fn flip_bit(&mut self, bit: usize) -> Option<()> {
         self.tip.flip_bit(bit)
     }
@@ -194,10 +208,17 @@ impl Sealer {
         let ledger = &self.tip.metadata().ledger;
         let unsealed = |sum: &&Sum| !sum.manifest.iter().any(|entry| ledger.contains(entry.id));
         let merged = held.and_then(|open| open.merge(open.branch().filter(unsealed)));
-        let Sum { manifest, vector, checksum, .. } = merged.unwrap_or_else(|| {
+        let empty = |manifest| {
             let vector = Arc::new(Vector::zeros(self.tip.layout().len(id)));
-            Sum { manifest: [].into(), vector, checksum: 0, packed: None }
-        });
+            Sum { manifest, vector, checksum: 0, packed: None }
+        };
+        let mut sum = merged.unwrap_or_else(|| empty([].into()));
+        let way_back = self.way_back.next(&self.tip, &before.params, desk.settings.norm_bound)?;
+        if way_back.is_some() {
+            let refused = |entry: &Entry| Entry { verdict: Verdict::ROLLED_BACK, ..*entry };
+            sum = empty(sum.manifest.iter().map(refused).collect());
+        }
+        let Sum { manifest, vector, checksum, .. } = sum;
         let fed = manifest.iter().any(|entry| !matches!(entry.verdict, Verdict::Refused { .. }));
         let is_trusted = |entry: &Entry| self.tip.roster().is_trusted(entry.id.origin);
         if !self.is_overtime(now, desk.settings) || manifest.iter().any(is_trusted) {
@@ -243,6 +264,19 @@ impl Sealer {
             signer: desk.me,
             signature: Signature::default(),
         };
+        if let Some((Move { stride, values, .. }, is_last)) = way_back {
+            // It comes first, since a command in the same seal may call this rollback off.
+            seal.amendments.insert(0, Amendment::RollBack { stride, is_last });
+            self.powers = Powers::default();
+            let (led, vector) = match Vector(values) {
+                change if optimiser.is_some() => {
+                    (Some(Led::without_optimiser(&seal, change)), vector)
+                }
+                values => (None, Arc::new(values)),
+            };
+            (seal.sum, seal.checksum) = (vector.digest(), vector.checksum());
+            return self.complete(now, desk, seal, (&before, led), (&manifest, vector)).map(Some);
+        }
         if fed
             || seal.round_params.is_some()
                 && self.is_coasting(now, desk.settings, conditions.survey)
@@ -253,6 +287,9 @@ impl Sealer {
             let is_fresh = optimiser.as_ref().is_some_and(Optimiser::is_fresh);
             let progress = if is_fresh { progress.restarted() } else { progress };
             let mut step = tune::step(&conditions, progress, updates);
+            if let Some(factor) = self.tip.metadata().admin.rate_factor {
+                (step.length, step.rate) = (factor * step.length, step.rate.times(factor));
+            }
             let (mut state, mut bound) = (&before.params, desk.settings.norm_bound);
             if let Some(optimiser) = &optimiser {
                 // Stations see only the iterate, so no average of it is kept.
@@ -262,7 +299,13 @@ impl Sealer {
             step.power = self.powers.note(id.index(), state);
             seal.step = Some(bounded(step, state, bound));
         }
-        self.complete(now, desk, seal, (&before, optimiser), (&manifest, vector)).map(Some)
+        // The model is final once the run is closed, whatever remainder is left.
+        let bound = if self.tip.metadata().admin.closed { 0.0 } else { desk.settings.norm_bound };
+        let mark = &self.tip.metadata().marks[id.index()];
+        let led = optimiser
+            .map(|one| one.lead((&before.params, mark), (&seal, &vector), bound))
+            .transpose()?;
+        self.complete(now, desk, seal, (&before, led), (&manifest, vector)).map(Some)
     }
 
     /// Works out where a seal leads, signs it and checks it.
@@ -271,15 +314,9 @@ impl Sealer {
         now: Micros,
         desk: &Desk,
         mut seal: Seal,
-        (before, optimiser): (&Fragment, Option<Optimiser>),
+        (before, led): (&Fragment, Option<Led>),
         (manifest, sum): (&[Entry], Arc<Vector>),
     ) -> Result<(Arc<Seal>, Bytes), Corruption> {
-        // The model is final once the run is closed, whatever remainder is left.
-        let bound = if self.tip.metadata().admin.closed { 0.0 } else { desk.settings.norm_bound };
-        let mark = &self.tip.metadata().marks[self.tip.layout().fragment_of(seal.round).index()];
-        let led = optimiser
-            .map(|one| one.lead((&before.params, mark), (&seal, &sum), bound))
-            .transpose()?;
         let outward = led.as_ref().map_or(&sum, |led| &led.change).clone();
         let for_keepers = led.is_some().then(|| sum.pack());
         seal.coarse = led.as_ref().map(|led| led.coarse);
@@ -292,6 +329,7 @@ impl Sealer {
         let check_change =
             |seal: &_, sum: &_| led.as_ref().map_or(Ok(()), |led| led.audit(seal, sum));
         self.tip = audit(&bytes, (&self.tip, before), desk.replica, desk.keys, check_change)?;
+        self.way_back.follow(&self.tip);
         let optimiser = led.and_then(|led| led.after);
         self.ahead.insert(after.round, Outcome { fragment: after, outward, optimiser });
         self.reschedule(now, desk, &proposal);

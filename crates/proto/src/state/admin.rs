@@ -4,15 +4,19 @@
 //! effect through a seal, so every station carries it out at the same round.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 use crate::state::certificates::{Certificate, has_sat};
 use crate::{
-    Digest, Keys, Metadata, PublicKey, Rejection, Roster, Round, Seal, Signature, Station,
-    StationId, Trust, Version,
+    Digest, Keys, Metadata, PublicKey, Rejection, Rollback, Roster, Round, Seal, Signature,
+    Station, StationId, Trust, Version,
 };
+
+/// What the rate may be multiplied by.
+const RATE_FACTORS: RangeInclusive<f32> = 1e-4..=100.0;
 
 /// What an operator can command.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -35,6 +39,10 @@ pub enum Change {
     },
     /// The run goes on at this later version of the protocol.
     Upgrade(Version),
+    /// From now on the rate is this many times what it would have been without any such command.
+    Rate(f32),
+    /// The model goes back to the checkpoint with this [digest](Rollback::digest_of).
+    RollBack(Digest),
 }
 
 /// The operator's signature on a command. It names the roster that results, so that the latest signature
@@ -67,8 +75,10 @@ pub struct AdminState {
     pub run: Digest,
     /// The version of the protocol that the run is at.
     pub version: Version,
-    /// Room for what a later version keeps.
-    pub later: [Option<()>; 2],
+    /// What the rate is multiplied by, if the operator has changed it.
+    pub rate_factor: Option<f32>,
+    /// The latest return to a checkpoint, unless it was called off.
+    pub rollback: Option<Rollback>,
     /// The operator's key. A run without one takes no commands, and never closes.
     pub operator: Option<PublicKey>,
     /// The latest command's signature.
@@ -117,6 +127,12 @@ pub enum CommandError {
     /// A version never goes back.
     #[error("the run is at version {0} already")]
     NotNewer(Version),
+    /// Some stations might not understand the command.
+    #[error("that needs version {0} of the protocol: `relaywood upgrade` the run first")]
+    NeedsVersion(Version),
+    /// The rate would be absurd.
+    #[error("the rate can be multiplied by {} to {}", RATE_FACTORS.start(), RATE_FACTORS.end())]
+    BadRate,
 }
 
 impl CommandSignature {
@@ -218,7 +234,12 @@ impl Metadata {
             Change::Upgrade(version) if *version <= self.admin.version => {
                 Err(CommandError::NotNewer(self.admin.version))?
             }
-            Change::Refound { .. } | Change::Finish { .. } | Change::Upgrade(_) => {}
+            Change::Rate(_) | Change::RollBack(_) if self.admin.version < Version::STEERING => {
+                Err(CommandError::NeedsVersion(Version::STEERING))?
+            }
+            Change::Rate(factor) if !RATE_FACTORS.contains(factor) => Err(CommandError::BadRate)?,
+            Change::Refound { .. } | Change::Finish { .. } => {}
+            Change::Upgrade(_) | Change::Rate(_) | Change::RollBack(_) => {}
         }
         roster.check_relays()?;
         Ok(CommandSignature {
@@ -237,7 +258,15 @@ impl Metadata {
         match &command.change {
             Change::Add(stations) => Arc::make_mut(&mut self.roster).0.extend_from_slice(stations),
             Change::Amend(id, station) => drop(self.admin.leaving.insert(*id, station.clone())),
-            Change::Finish { at_s } => self.admin.finish_at_s = Some(*at_s),
+            Change::Finish { at_s } => {
+                self.admin.finish_at_s = Some(*at_s);
+                self.admin.rollback.take_if(|rollback| rollback.arrived_at.is_none());
+            }
+            Change::Rate(factor) => self.admin.rate_factor = Some(*factor),
+            Change::RollBack(checkpoint) => {
+                let (command, checkpoint) = (command.signature.number, *checkpoint);
+                self.admin.rollback = Some(Rollback { command, checkpoint, arrived_at: None });
+            }
             Change::Upgrade(version) => self.admin.version = *version,
             Change::Refound { founder, accepts_loss } => {
                 self.council = vec![*founder];

@@ -308,6 +308,9 @@ impl Chain {
                 command.check(&self.metadata, keys)?;
             }
         }
+        if seal.stride().is_some() && self.metadata.admin.pending_rollback().is_none() {
+            return Err(Rejection::Forbidden("a rollback that the operator has not commanded"));
+        }
         let manifest = seal.manifest.unpack(|origin| self.metadata.ledger.latest(origin))?;
         let known = |entry: &Entry| entry.id.origin.index() < self.roster().0.len();
         if !manifest.is_sorted_by(|a, b| a.id < b.id) || !manifest.iter().all(known) {
@@ -354,6 +357,7 @@ impl Chain {
         manifest.iter().for_each(|entry| metadata.ledger.record(seal.round, *entry));
         let mark = &mut metadata.marks[self.layout.fragment_of(seal.round).index()];
         let progress = seal.step.map_or(mark.progress, |step| step.progress);
+        let progress = if seal.stride().is_some() { progress.restarted() } else { progress };
         let optimiser = seal.coarse.and_then(|coarse| coarse.optimiser?.0.first_chunk().copied());
         let at_rest = seal.step.is_none() && seal.state == mark.state;
         *mark = Mark { round: seal.round, state: seal.state, optimiser, progress, at_rest };
@@ -395,6 +399,11 @@ impl Chain {
                 Amendment::Release(station) => metadata.quarantines.end(*station),
                 Amendment::Sponsor { leaf, sponsor } => {
                     metadata.sponsors.name(*leaf, *sponsor, seal.round, offered_up_to);
+                }
+                Amendment::RollBack { is_last, .. } => {
+                    if let Some(rollback) = &mut metadata.admin.rollback {
+                        rollback.arrived_at = is_last.then_some(seal.round);
+                    }
                 }
                 Amendment::Alarm => metadata.sponsors.raise_alarm(seal.round),
             }

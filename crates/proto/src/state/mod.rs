@@ -16,6 +16,7 @@ pub(crate) mod layout;
 pub(crate) mod ledger;
 pub(crate) mod replay;
 pub(crate) mod replica;
+pub(crate) mod rollback;
 pub(crate) mod roster;
 pub(crate) mod seal;
 pub(crate) mod seal_log;

@@ -224,7 +224,10 @@ impl Replica {
         let stepped = match before.params.is_rounded() {
             true if seal.step.is_none() && outward.0.iter().all(|value| *value == 0) => None,
             true => before.params.changed(&outward.0, 1),
-            false => seal.step.map(|step| before.params.stepped(&step, &outward.0, seal.unit())),
+            false => match seal.stride() {
+                Some(stride) => Some(before.params.strode(stride, &outward.0)),
+                None => seal.step.map(|step| before.params.stepped(&step, &outward.0, seal.unit())),
+            },
         };
         let mut params = stepped.map_or_else(|| before.params.clone(), Arc::new);
         if let (count @ 1.., bit) = self.glitch.get() {

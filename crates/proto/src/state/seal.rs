@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use relaywood_optim::Step;
+use relaywood_optim::{Step, Stride};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -53,6 +53,14 @@ pub enum Amendment {
     },
     /// A station in quarantine is there for poisoning, so it does not get off with the shortest term.
     Convict(StationId),
+    /// The round takes no step, and refuses its updates. Its outward vector moves the weights towards
+    /// the checkpoint of the operator's [`Rollback`](crate::Rollback).
+    RollBack {
+        /// What that vector means on the full stream.
+        stride: Stride,
+        /// Whether the whole model has arrived.
+        is_last: bool,
+    },
 }
 
 /// What a seal says besides on the coarse stream.
@@ -131,6 +139,14 @@ impl Seal {
     /// stations how far the run has come. Raft keeps the seals of one ballot in one history.
     pub(crate) fn ballot(&self) -> u64 {
         self.term / TERM_LEAP
+    }
+
+    /// The stride, if this round is on the way back to a checkpoint.
+    pub fn stride(&self) -> Option<Stride> {
+        self.amendments.iter().find_map(|amendment| match amendment {
+            Amendment::RollBack { stride, .. } => Some(*stride),
+            _ => None,
+        })
     }
 
     /// The digest of the vector that goes outward with the seal: the sum, or the change.

@@ -53,7 +53,7 @@ pub enum Verdict {
         /// Its age.
         age: u32,
     },
-    /// Older than `refuse_after`. It is named in the seal, and moves nothing.
+    /// Older than `refuse_after`. It is named in the seal, and moves nothing. See also [`Self::ROLLED_BACK`].
     Refused {
         /// Its age.
         age: u32,
@@ -61,6 +61,9 @@ pub enum Verdict {
 }
 
 impl Verdict {
+    /// What a round gives its updates on the way back to a checkpoint. No update is too old at this age.
+    pub const ROLLED_BACK: Verdict = Verdict::Refused { age: 0 };
+
     /// Every verdict's [name](Self::name).
     pub const NAMES: [&str; 3] = ["full", "down_weighted", "refused"];
 

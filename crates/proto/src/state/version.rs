@@ -18,7 +18,9 @@ impl Version {
     pub const OLDEST: Version = Version(7);
     /// The newest. Raise it for anything that the last release could not decode, or would work out
     /// differently, and use that thing only in runs that have reached it.
-    pub const NEWEST: Version = Version(7);
+    pub const NEWEST: Version = Version(8);
+    /// It added the operator's commands to change the rate and to roll back.
+    pub(crate) const STEERING: Version = Version(8);
 
     /// Checks that a build whose newest version is this one can take part in a run that is at `run`.
     pub fn check(self, run: Version) -> Result<(), WrongBuild> {

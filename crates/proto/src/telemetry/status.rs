@@ -54,7 +54,8 @@ pub struct Status {
     pub over: bool,
     /// How high the run's loss is, if it has exploded or is well above its start.
     pub diverging: Option<Diverging>,
-    /// The share of its learning rate that the run uses. It is under 1 for a while after that.
+    /// The share of its learning rate that the run uses. It is under 1 for a while after that, and
+    /// follows the operator's factor.
     pub rate_share: f32,
     /// Whether the run has closed, and its model is final.
     pub closed: bool,
@@ -103,7 +104,8 @@ impl Status {
             at_rest: chain.metadata().marks.iter().all(|mark| mark.at_rest),
             over: chain.is_over(cx.settings()),
             diverging: chain.progress().diverging(),
-            rate_share: chain.progress().rate_share(),
+            rate_share: chain.progress().rate_share()
+                * chain.metadata().admin.rate_factor.unwrap_or(1.0),
             closed: chain.metadata().admin.closed,
             halted: cx.effects.halted(),
             period: place.period(),

@@ -24,6 +24,8 @@ pub struct SameModel {
     /// The same for the optimiser's state, on the coarse stream.
     optimisers: BTreeMap<Digest, Params>,
     norm_bound: f32,
+    /// What the operator rolls back to.
+    checkpoint: Vec<f32>,
     /// The round that each station has said it is at.
     reached: Vec<Round>,
     /// The round at which each station's whole model was last found right.
@@ -43,6 +45,7 @@ impl SameModel {
             replay: firsts.into_iter().map(|params| (Digest::of_params(&params), params)).collect(),
             optimisers: BTreeMap::new(),
             norm_bound: scenario.settings.norm_bound,
+            checkpoint: scenario.weights(),
             reached: vec![Round(0); stations],
             compared: vec![None; stations],
             lies: BTreeMap::new(),
@@ -59,6 +62,9 @@ impl SameModel {
         }
         require!(seal.stations == self.stations, "round {round} divides by {}", seal.stations);
         self.removal_commanded |= seal.amendments.iter().any(is_removal);
+        if seal.stride().is_some() {
+            return self.replay_stride(record, sealed);
+        }
         for entry in manifest.iter().filter(|entry| !record.is_liar(entry.id.origin)) {
             let update = &record.updates[&entry.id].update;
             require!(update.fragment == fragment, "{} went to the wrong fragment", entry.id);
@@ -93,6 +99,37 @@ impl SameModel {
             "round {round}'s state is not the replay's"
         );
         self.replay.insert(seal.state, after);
+        Ok(())
+    }
+
+    /// A round on the way back refuses every update. After the last, the model is the checkpoint.
+    fn replay_stride(
+        &mut self,
+        record: &Record,
+        Sealed { seal, manifest, .. }: &Sealed,
+    ) -> Checked {
+        let (round, layout, mut target) = (seal.round, &record.layout, Vec::new());
+        let is_idle = manifest.iter().all(|entry| entry.verdict == Verdict::ROLLED_BACK);
+        require!(is_idle && seal.step.is_none(), "round {round} trains on the way back");
+        let fragment = layout.fragment_of(round);
+        let before = &self.replay[&self.state(record, fragment, Round(round.0 - 1))];
+        layout.gather(fragment, &self.checkpoint, &mut target);
+        let next = before.move_towards(&target, 0.99 * (0.5 * self.norm_bound.min(1e15)));
+        let after = match before.is_rounded() {
+            true => before.changed(&next.values, 1).expect("the change has been tried"),
+            false => before.strode(next.stride, &next.values),
+        };
+        require!(Digest::of_params(&after) == seal.state, "round {round} is not the way back");
+        self.replay.insert(seal.state, after);
+        let arrives = |one: &Amendment| matches!(one, Amendment::RollBack { is_last: true, .. });
+        for fragment in layout.fragment_ids().filter(|_| seal.amendments.iter().any(arrives)) {
+            let state = &self.replay[&self.state(record, fragment, round)];
+            layout.gather(fragment, &self.checkpoint, &mut target);
+            let largest = target.iter().fold(0.0, |largest, weight| weight.abs().max(largest));
+            let slack = if state.is_rounded() { largest / 4096.0 } else { 0.0 };
+            let is_there = state.weights().iter().zip(&target).all(|(a, b)| (a - b).abs() <= slack);
+            require!(is_there, "{fragment:?} is not the checkpoint after round {round}");
+        }
         Ok(())
     }
 

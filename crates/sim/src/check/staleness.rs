@@ -44,6 +44,7 @@ impl Checker for Staleness {
             let sweeps = (round.since(base) / u64::from(record.layout.fragments)) as u32;
             let age = sweeps.max(record.updates[&id].update.weighting.backlog);
             let due = match age {
+                _ if sealed.seal.stride().is_some() => Verdict::ROLLED_BACK,
                 _ if age > round_params.refuse_after => Verdict::Refused { age },
                 _ if age > round_params.staleness_bound => Verdict::DownWeighted { age },
                 _ => Verdict::Full,

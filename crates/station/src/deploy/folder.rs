@@ -205,8 +205,32 @@ impl Folder {
 
     /// Writes the model in the station's checkpoint. The station may be running.
     pub fn export(&self, to: &Path) -> Result<Exported> {
-        let (genesis, state) = (self.genesis(), self.state());
-        let read = |file| disk::peek(&state, genesis.digest(), self.id, file);
+        self.export_from(&self.state(), to)
+    }
+
+    /// The same for the older checkpoint of up to so many hours ago.
+    pub fn export_older(&self, hours: u8, to: &Path) -> Result<Exported> {
+        let kept = disk::older_in(&self.state(), hours);
+        let mut fragments = self.genesis().settings.layout.fragment_ids();
+        if !fragments.all(|id| disk::exists(&kept, File::Fragment(id))) {
+            let problem = format!("there is none until the station has run for {hours} h on end");
+            return Err(Error::bad_file(&kept, problem));
+        }
+        self.export_from(&kept, to)
+    }
+
+    /// Writes the first weights of a new run that trains as this one did: those in the file `weights`,
+    /// or else those of the station's checkpoint.
+    pub fn export_start(&self, weights: Option<&Path>, to: &Path) -> Result<()> {
+        let source = weights.map_or_else(|| self.export(to).map(|_| to), Ok)?;
+        let rate = Some(self.genesis().settings.optimizer.rate);
+        let architecture = Architecture { rate, ..self.architecture() };
+        architecture.write_start(&architecture.read(source)?, &[source.to_owned()], to)
+    }
+
+    fn export_from(&self, state: &Path, to: &Path) -> Result<Exported> {
+        let genesis = self.genesis();
+        let read = |file| disk::peek(state, genesis.digest(), self.id, file);
         let chain = saved_chain(genesis, &read(File::Metadata)?)?;
         let layout = chain.layout();
         let is_final = chain.metadata().admin.closed;
@@ -215,7 +239,7 @@ impl Folder {
         for (id, mark) in layout.fragment_ids().zip(&chain.metadata().marks) {
             let saved = saved_params(layout, id, &read(File::Fragment(id))?)?;
             let problem = "there is no checkpoint of the whole model yet: try again shortly";
-            let (round, params) = saved.ok_or_else(|| Error::bad_file(&state, problem))?;
+            let (round, params) = saved.ok_or_else(|| Error::bad_file(state, problem))?;
             layout.scatter(id, params.weights(), &mut weights);
             exported.round = exported.round.max(round);
             let current_until = Round(layout.next_round(id, round).0 - 1);

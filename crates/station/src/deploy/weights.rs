@@ -1,7 +1,7 @@
 //! A model's weights as a safetensors file.
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -73,6 +73,21 @@ impl Architecture {
     /// Writes `weights` as f32 safetensors. So that `load_state_dict` finds every key, any other
     /// tensor in the files of `rest` is copied in, from the first of them that has it.
     pub fn write(&self, weights: &[f32], rest: &[PathBuf], path: &Path) -> Result<()> {
+        self.write_with(weights, rest, path, None)
+    }
+
+    /// The same, with this description in the file, so that a run can be founded on it.
+    pub fn write_start(&self, weights: &[f32], rest: &[PathBuf], path: &Path) -> Result<()> {
+        self.write_with(weights, rest, path, Some([("relaywood".into(), self.describe())].into()))
+    }
+
+    fn write_with(
+        &self,
+        weights: &[f32],
+        rest: &[PathBuf],
+        path: &Path,
+        metadata: Option<HashMap<String, String>>,
+    ) -> Result<()> {
         if weights.len() != self.parameters() {
             return Err(Error::WrongLength { expected: self.parameters(), given: weights.len() });
         }
@@ -96,7 +111,7 @@ impl Architecture {
             }
         }
         let draft = path.with_extension("new");
-        safetensors::serialize_to_file(tensors, None, &draft)
+        safetensors::serialize_to_file(tensors, metadata, &draft)
             .map_err(|error| Error::bad_file(path, format!("cannot be written: {error}")))?;
         fs::File::open(&draft)
             .and_then(|file| crate::disk::put_in_place(&file, &draft, path))

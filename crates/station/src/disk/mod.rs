@@ -16,6 +16,7 @@ use self::log::Log;
 #[cfg(fuzzing)]
 pub(crate) use self::log::scan;
 pub(crate) use self::log::{put_in_place, replace_file, sync_parent};
+pub(crate) use self::older::older_in;
 use self::writer::Writer;
 pub(crate) use self::writer::{BeforeReplace, DiskEvent};
 use crate::{Error, Result};

@@ -6,8 +6,11 @@ use std::time::{Duration, Instant};
 use std::{fs, io};
 
 const KEEP_EVERY: Duration = Duration::from_secs(3600);
-/// The folders, newest first.
-const FOLDERS: [&str; 2] = ["older-1", "older-2"];
+
+/// The folder with the checkpoints of up to so many hours ago.
+pub fn older_in(state: &Path, hours: u8) -> PathBuf {
+    state.join(format!("older-{hours}"))
+}
 
 /// When each file was last kept, or first seen.
 #[derive(Default)]
@@ -29,7 +32,7 @@ impl Older {
 
 /// A checkpoint is only ever replaced whole, so a hard link is as good as a copy.
 fn keep(path: &Path) -> io::Result<()> {
-    let folders = FOLDERS.map(|folder| path.with_file_name(folder));
+    let folders = [1, 2].map(|hours| older_in(path.parent().unwrap_or(path), hours));
     folders.iter().try_for_each(fs::create_dir_all)?;
     let [newer, older] = folders.map(|folder| folder.join(path.file_name().unwrap_or_default()));
     if newer.exists() {

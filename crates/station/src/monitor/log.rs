@@ -2,7 +2,7 @@
 
 use std::io::{IsTerminal, stderr};
 
-use relaywood_proto::{Event, Micros, SECOND, Start, Verdict};
+use relaywood_proto::{Amendment, Event, Micros, SECOND, Start, Verdict};
 use tracing::{debug, error, info, warn};
 pub use tracing_subscriber::filter::LevelFilter;
 
@@ -82,10 +82,13 @@ impl Logger {
                     );
                 }
                 for amendment in &seal.amendments {
+                    if let Amendment::RollBack { is_last: true, .. } = amendment {
+                        warn!(round = seal.round.0, "the operator has rolled the model back");
+                    }
                     debug!(round = seal.round.0, ?amendment, "the council amended the run");
                 }
             }
-            Event::Settled { id, outcome: Some((round, Verdict::Refused { age })) } => {
+            Event::Settled { id, outcome: Some((round, Verdict::Refused { age: age @ 1.. })) } => {
                 if let Some(count) = self.refusals.admit(shared.now()) {
                     warn!(%id, round = round.0, age, count, "own update refused as too old");
                 }

@@ -30,7 +30,7 @@ impl RecentRefusals {
                 id: id.to_string(),
                 round: seal.round,
                 age,
-                reason: refusal_reason(seal.round_params),
+                reason: refusal_reason(*verdict, seal.round_params),
             });
             self.0.push_front((now, Refusals { count, ..oldest }));
             self.0.truncate(MAX_KEPT);

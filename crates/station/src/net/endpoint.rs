@@ -76,7 +76,7 @@ impl Endpoint {
             match listener.accept().await {
                 Ok((stream, from)) => {
                     let caller = self.clone().admit(lobbies.clone(), stream, from);
-                    tokio::spawn(timeout(HANDSHAKE_LIMIT, caller));
+                    tokio::spawn(caller);
                     // Those who are here already get their turn before the next can evict them.
                     yield_now().await;
                 }
@@ -94,15 +94,20 @@ impl Endpoint {
         stream: Box<dyn Stream>,
         from: IpAddr,
     ) -> io::Result<()> {
-        let opening = lobbies.opening.host(from, self.tls.await_opening(stream)).await?;
-        match lobbies.proving.host(from, self.identify(opening)).await? {
+        let handshake = async {
+            let opening = lobbies.opening.host(from, self.tls.await_opening(stream)).await?;
+            lobbies.proving.host(from, self.identify(opening)).await
+        };
+        match timeout(HANDSHAKE_LIMIT, handshake).await?? {
             (Caller::Station(peer), stream) => {
-                self.inputs.send(Input::Caller(peer, Box::new(stream))).await.ok();
+                let caller = Input::Caller(peer, Box::new(stream));
+                timeout(HANDSHAKE_LIMIT, self.inputs.send(caller)).await?.ok();
                 Ok(())
             }
             (Caller::Operator, mut stream) => {
-                operator::serve(&mut stream, &self.shared).await?;
-                close(stream).await
+                timeout(operator::UPLOAD_LIMIT, operator::serve(&mut stream, &self.shared))
+                    .await??;
+                timeout(HANDSHAKE_LIMIT, close(stream)).await?
             }
         }
     }

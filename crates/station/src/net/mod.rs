@@ -24,7 +24,7 @@ pub(crate) use self::endpoint::Endpoint;
 pub(crate) use self::lanes::Assembler;
 pub use self::lanes::Outgoing;
 pub(crate) use self::lobby::Lobby;
-pub(crate) use self::operator::{Found, Reply, Request, ask};
+pub(crate) use self::operator::{Found, Reply, Request, UPLOAD_LIMIT, ask};
 pub(crate) use self::tls::Tls;
 use self::tls::TlsConnection;
 pub(crate) use self::transport::Traffic;

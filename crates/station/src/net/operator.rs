@@ -1,9 +1,10 @@
 //! The operator's requests to a station. Each connection carries one request and one reply.
 
 use std::io;
+use std::time::Duration;
 
 use relaywood_proto::{
-    AdminCommand, Metadata, Micros, Node, SealedMetadata, StationId, Status, Version,
+    AdminCommand, FragmentId, Metadata, Micros, Node, SealedMetadata, StationId, Status, Version,
 };
 use serde::{Deserialize, Serialize};
 
@@ -14,6 +15,8 @@ use crate::shared::Shared;
 
 /// Room for the metadata of a very large run.
 const MAX_LEN: usize = 16 << 20;
+/// How long a fragment of a checkpoint may take to arrive.
+pub const UPLOAD_LIMIT: Duration = Duration::from_secs(120);
 
 /// What the operator can ask.
 #[derive(Clone, Serialize, Deserialize)]
@@ -28,6 +31,8 @@ pub enum Request {
     Refound(Box<SealedMetadata>),
     /// Say which versions the stations speak. Only the leader knows of them all.
     Builds,
+    /// Take this fragment of a rollback's checkpoint, and say which is wanted next.
+    Checkpoint(Option<(FragmentId, Vec<f32>)>),
 }
 
 /// Every reply has the station's status, taken after it has dealt with the request.
@@ -44,6 +49,7 @@ pub enum Found {
     Nothing,
     Metadata(Box<SealedMetadata>),
     Builds(Vec<(StationId, Version)>),
+    Wanted(FragmentId),
 }
 
 impl Found {
@@ -54,7 +60,8 @@ impl Found {
 
 /// The station's side, once the caller has proved to be the operator.
 pub async fn serve(stream: &mut TlsConnection, shared: &Shared) -> io::Result<()> {
-    let request = greeting::receive(stream, MAX_LEN).await?;
+    let fragment_len = size_of::<f32>() * shared.node.lock().chain().layout().longest();
+    let request = greeting::receive(stream, MAX_LEN + fragment_len).await?;
     let reply = {
         let mut node = shared.node.lock();
         answer(&mut node, shared.now(), request)
@@ -72,6 +79,9 @@ fn answer(node: &mut Node, now: Micros, request: Request) -> Result<Reply, Strin
         Request::AdminCommand(command) => node.handle_command(now, *command).map(nothing),
         Request::Refound(start) => node.handle_refounding(now, *start).map(nothing),
         Request::Builds => Ok(Found::Builds(node.builds())),
+        Request::Checkpoint(part) => node
+            .handle_checkpoint(now, part)
+            .map(|wanted| wanted.map_or(Found::Nothing, Found::Wanted)),
     };
     let found = found.map_err(|rejection| format!("the request {rejection}"))?;
     Ok(Reply { status: node.status(), epoch: node.chain().metadata().admin.epoch(), found })

@@ -100,8 +100,9 @@ fn applied(seal: &Applied) -> Value {
     for key in Verdict::NAMES {
         fields[key] = verdicts[key].take();
     }
-    for refusal in fields["refused"].as_array_mut().into_iter().flatten() {
-        refusal["reason"] = json!(refusal_reason(seal.round_params));
+    let refused = seal.manifest.iter().filter(|e| matches!(e.verdict, Verdict::Refused { .. }));
+    for (refusal, entry) in fields["refused"].as_array_mut().into_iter().flatten().zip(refused) {
+        refusal["reason"] = json!(refusal_reason(entry.verdict, seal.round_params));
     }
     fields
 }

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::path::Path;
 
 use relaywood_proto::{
-    Account, Entry, File, Incarnation, Round, RoundParams, SealedMetadata, UpdateId,
+    Account, Entry, File, Incarnation, Round, RoundParams, SealedMetadata, UpdateId, Verdict,
 };
 use serde::Serialize;
 
@@ -13,7 +13,10 @@ use super::{Applied, Fact, REFUSALS, Reader};
 use crate::{Error, Result, disk};
 
 /// Why a round with these round parameters refused an update.
-pub fn refusal_reason(round_params: Option<RoundParams>) -> String {
+pub fn refusal_reason(verdict: Verdict, round_params: Option<RoundParams>) -> String {
+    if verdict == Verdict::ROLLED_BACK {
+        return "the operator was taking the run back to a checkpoint".into();
+    }
     let known = |round_params: RoundParams| {
         format!("older than the limit of {} sweeps", round_params.refuse_after)
     };

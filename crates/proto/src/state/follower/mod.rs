@@ -59,6 +59,7 @@ impl Applied {
                 Amendment::RoundParams(_)
                     | Amendment::Sponsor { .. }
                     | Amendment::Alarm
+                    | Amendment::RollBack { .. }
                     | Amendment::Absent(_)
             )
         })

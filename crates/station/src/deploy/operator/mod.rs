@@ -6,6 +6,7 @@ mod founding;
 mod proofs;
 mod recovery;
 mod requests;
+mod rollback;
 mod stability;
 mod upgrade;
 

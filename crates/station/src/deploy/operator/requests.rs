@@ -9,7 +9,7 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
 use super::Operator;
-use crate::net::{Found, Reply, Request, Tls, ask};
+use crate::net::{Found, Reply, Request, Tls, UPLOAD_LIMIT, ask};
 use crate::{Error, Result};
 
 const REQUEST_LIMIT: Duration = Duration::from_secs(5);
@@ -45,8 +45,9 @@ impl Operator {
             let task = async move {
                 let (tls, metadata, request, turns) = &*common;
                 let _turn = turns.acquire().await;
-                let reply =
-                    tokio::time::timeout(REQUEST_LIMIT, ask(tls, metadata, station, request));
+                let is_long = matches!(request, Request::Checkpoint(Some(_)));
+                let limit = if is_long { UPLOAD_LIMIT } else { REQUEST_LIMIT };
+                let reply = tokio::time::timeout(limit, ask(tls, metadata, station, request));
                 (station, reply.await.unwrap_or_else(|late| Err(late.into())))
             };
             requests.spawn_on(task, runtime.handle());

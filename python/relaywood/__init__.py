@@ -19,8 +19,8 @@ from ._native import Error, MismatchError, UnsupportedError
 from ._news import Receipt, Status, UpdateId
 
 if TYPE_CHECKING:
+    from ._buffers import average_buffers
     from ._founding import found_locally, save
-    from ._model import average_buffers
     from ._optimizer import Optimizer
     from ._schedule import plan_scheduler
 
@@ -42,7 +42,7 @@ __all__ = [
 #: The names that need torch, and their modules. Those are imported at their first use.
 _WITH_TORCH = {
     "Optimizer": "_optimizer",
-    "average_buffers": "_model",
+    "average_buffers": "_buffers",
     "found_locally": "_founding",
     "plan_scheduler": "_schedule",
     "save": "_founding",

@@ -3,6 +3,7 @@ each raises an error that names it and the way round it."""
 
 from __future__ import annotations
 
+import math
 from typing import TYPE_CHECKING, Any
 
 import torch
@@ -83,7 +84,7 @@ class Watch:
         given = {parameter for group in groups for parameter in group["params"]}
         self._frozen = {name: tensor for name, tensor in model.frozen.items() if tensor in given}
         self._turn = 0
-        self._weights: list[Tensor] = []
+        self._weights, self._lengths = torch.empty(0), [0]
 
     def remember_settings(self) -> None:
         self._settings = [_settings(group) for group in self._model.groups]
@@ -91,7 +92,8 @@ class Watch:
     def remember_weights(self) -> None:
         """Call it whenever the run has written the weights."""
         self._turn += 1
-        self._weights = [window.clone() for window in self._windows()]
+        windows = self._windows()
+        self._weights, self._lengths = torch.cat(windows), [window.numel() for window in windows]
 
     def check_groups(self) -> None:
         groups = self._model.groups
@@ -124,21 +126,26 @@ class Watch:
                     f"{name} was unfrozen, but is not in the run, since it was frozen at the"
                     " founding: found and wrap with it trainable, and freeze it after the wrap"
                 )
-        windows = zip(self._model.trained, self._weights, self._windows(), strict=True)
-        for trained, before, now in windows:
+        # On a GPU, one comparison is far quicker than one for each tensor.
+        together = torch.cat(windows := self._windows())
+        if together.equal(self._weights.to(together)):
+            return
+        befores = self._weights.split_with_sizes(self._lengths)
+        for trained, before, now in zip(self._model.trained, befores, windows, strict=True):
             if not _is_same(before.to(now), now):
                 raise UnsupportedError(EDITED_WEIGHTS.format(trained.names[0]))
 
     def _windows(self) -> list[Tensor]:
         """Some values of each parameter, and others the next time. An edit through `.data` leaves
         no other trace, and a large model is too large to compare at every step."""
-        flats = (trained.parameter.detach().reshape(-1) for trained in self._model.trained)
-        return [
-            flat[self._turn % (len(flat) // WINDOW + 1) * WINDOW :][:WINDOW]
-            if len(flat) > WINDOW
-            else flat
-            for flat in flats
-        ]
+        windows, device = [], self._model.parameters[0].device
+        for parameter in self._model.parameters:
+            window = parameter.detach().reshape(-1)
+            if (size := window.numel()) > WINDOW:
+                start = self._turn % math.ceil(size / WINDOW) * WINDOW
+                window = window[start : start + WINDOW]
+            windows.append(window if window.device == device else window.to(device))
+        return windows
 
 
 def _settings(group: dict[str, Any]) -> dict[str, float]:

@@ -12,6 +12,7 @@ Every message is a little-endian u32 that gives its length, and then that many b
   their score, NaN if the script has no `score` function.
 
 Trainers leave their buffers beside the host's socket, and the scorer takes the mean of the latest.
+They leave the statistics among those as a flat list too, for the lab's final models.
 """
 
 from __future__ import annotations
@@ -36,7 +37,9 @@ import numpy as np
 import torch
 from torch import Tensor
 
-from ._model import Model, average_buffers, save_tensors
+from ._buffers import average_buffers
+from ._files import write_safely
+from ._model import Model
 from ._native import Error, MismatchError
 from ._news import Receipt, Status
 from ._session import Report
@@ -54,6 +57,11 @@ class Connection:
     folder: Path
     #: Where to write the model, if this copy is the scorer.
     start: str | None = None
+
+    @property
+    def founders(self) -> Path:
+        """The buffers that the scorer's model began with."""
+        return self.folder / "founders"
 
     def send(self, message: bytes) -> None:
         try:
@@ -76,7 +84,7 @@ class Connection:
 
     def receive_weights(self, model: Model) -> None:
         weights = torch.frombuffer(self.receive(), dtype=torch.float32)
-        parameters = [trained.parameter.detach() for trained in model.trained]
+        parameters = [parameter.detach() for parameter in model.parameters]
         parts = weights.split_with_sizes([parameter.numel() for parameter in parameters])
         for parameter, part in zip(parameters, parts, strict=True):
             parameter.copy_(part.view(parameter.shape))
@@ -105,8 +113,8 @@ class Station:
         self._saved_s = time.monotonic()
         if lab.start is not None:
             return
-        if self._buffers.exists():
-            model.restore_buffers(self._buffers)
+        is_first = not self._buffers.exists()
+        model.buffers.load(lab.founders if is_first else self._buffers, is_founders=is_first)
         lab.send(model.describe().encode())
         lab.receive_weights(model)
 
@@ -115,6 +123,7 @@ class Station:
         description, founded = self._model.describe(), self._lab.folder / "description"
         if self._lab.start is not None:
             founded.write_text(description)
+            self._model.buffers.save(self._lab.founders)
             _score(self._lab, self._model, self._lab.start)
         if description != founded.read_text():
             raise MismatchError("this station's optimizer or scheduler is not the same as rank 0's")
@@ -136,8 +145,15 @@ class Station:
         self._lab.receive_weights(self._model)
         if time.monotonic() > self._saved_s + SAVE_S:
             self._saved_s = time.monotonic()
-            if buffers := self._model.buffers():
-                save_tensors(buffers, self._buffers, None)
+            self._save_buffers()
+
+    def _save_buffers(self) -> None:
+        buffers = self._model.buffers
+        if not (statistics := buffers.flat()).isfinite().all():
+            return buffers.load(self._buffers if self._buffers.exists() else self._lab.founders)
+        buffers.save(self._buffers)
+        if buffers.statistics:
+            write_safely(self._buffers.with_suffix(".statistics"), statistics.numpy().tofile)
 
     def validation(self, save: object) -> AbstractContextManager[Report]:
         """The lab scores the sealed weights itself, and its trainers have only the forecast."""
@@ -145,6 +161,11 @@ class Station:
 
     def set_rows(self, rows: int) -> None:
         self._rows = rows
+
+    def log(self, _: object) -> None:
+        """The lab has a report of its own."""
+
+    log_to = log
 
     def is_running(self) -> bool:
         return True

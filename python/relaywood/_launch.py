@@ -13,13 +13,14 @@ import sys
 import threading
 import time
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import AbstractContextManager, nullcontext, suppress
 from pathlib import Path
 from typing import NoReturn
 
 from ._files import Location
 from ._local import Plan
 from ._native import Error
+from ._session import Report
 
 
 class Founder:
@@ -34,13 +35,17 @@ class Founder:
         self._plan.found(self._save, self._folder)
         sys.exit(0)
 
-    step = status = receipts = validation = set_rows = is_running = progress = finish = begin
+    step = status = receipts = set_rows = is_running = progress = finish = begin
     rewrite_weights = begin
 
-    def close(self) -> None:
+    def validation(self, save: object) -> AbstractContextManager[Report]:
+        """A script may validate before it has made its scheduler."""
+        return nullcontext(lambda _: False)
+
+    def close(self, *_: object) -> None:
         pass
 
-    leave = close
+    leave = log = log_to = close
 
 
 def founder(save: Callable[[Path], None]) -> Founder | None:
@@ -49,6 +54,10 @@ def founder(save: Callable[[Path], None]) -> Founder | None:
         return None
     fields = json.loads(text)
     return Founder(save, fields.pop("folder"), Plan(**fields))
+
+
+def is_launched() -> bool:
+    return "RELAYWOOD_LAUNCHER" in os.environ or "RELAYWOOD_FOUND" in os.environ
 
 
 def station_folder(given: Location | None) -> Path:

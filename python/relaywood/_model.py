@@ -4,26 +4,27 @@ from __future__ import annotations
 
 import hashlib
 import json
-from collections.abc import Iterable, Sequence
-from pathlib import Path
+from collections.abc import Sequence
 from typing import Any
 
-import safetensors.torch
 import torch
 from torch import Tensor, nn
+from torch.nn.parallel import DistributedDataParallel
 
-from ._files import Location, write_safely
+from ._buffers import Buffers
+from ._files import Location
 from ._groups import Optimizers, Trained, translate
 from ._habits import check_founding
 from ._schedule import Schedule
-from ._session import Array
+from ._tensors import as_array, save_tensors
 
 
 class Model:
     """A module, with its tensors sorted into trained ones, frozen ones and buffers."""
 
     def __init__(self, module: nn.Module, optimizer: Optimizers) -> None:
-        self.module = module
+        module, self.ddp = _unwrap(module)
+        self.module, self.buffers = module, Buffers(module)
         self.optimizers = list(optimizer) if isinstance(optimizer, Sequence) else [optimizer]
         check_founding(module, self.optimizers)
 
@@ -54,6 +55,7 @@ class Model:
                 raise TypeError(f"{keys[0]} is {parameter.dtype}; Relaywood trains real numbers")
         if not self._sources:
             raise ValueError("the model has no parameter to train")
+        self.parameters = [parameter for _, parameter, *_ in self._sources]
         self.schedule: Schedule | None = None
         self.read_rates()
 
@@ -99,109 +101,44 @@ class Model:
             }
             for t in self.trained
         ]
+        buffers = [{"name": n, "shape": list(s)} for n, s in self.buffers.statistics.items()]
         schedule = self.schedule and self.schedule.describe()
-        return json.dumps({"tensors": tensors, "notes": notes, "rate": rates, "schedule": schedule})
+        parts = {"tensors": tensors, "buffers": buffers, "notes": notes}
+        return json.dumps(parts | {"rate": rates, "schedule": schedule})
 
     def save(self, path: Location) -> None:
         """Writes the whole `state_dict`, marked so that a run can be founded from it."""
         save_tensors(self.module.state_dict(), path, {"relaywood": self.describe()})
 
+    def take_gradients(self) -> list[Tensor | None]:
+        """Leaves every `.grad` None, since another thread may go on reading them."""
+        gradients = [parameter.grad for parameter in self.parameters]
+        for parameter in self.parameters:
+            parameter.grad = None
+        # DDP's buckets, or a script's own flat buffer, will be overwritten by the next backward pass.
+        is_lent = bool(self.ddp and self.ddp.gradient_as_bucket_view)
+        return [
+            g.clone() if g is not None and g.is_cpu and (is_lent or g._is_view()) else g
+            for g in gradients
+        ]
+
     def add_weight_decay(self, gradients: list[Tensor | None]) -> None:
         """Adds SGD's or Adam's L2 penalty to the gradients. AdamW's is part of the sealed step."""
         for index, (trained, gradient) in enumerate(zip(self.trained, gradients, strict=True)):
             if gradient is not None and trained.penalty:
-                weights = trained.parameter.detach().cpu()
-                gradients[index] = _plain(gradient).add_(weights, alpha=trained.penalty)
-
-    def buffers(self) -> dict[str, Tensor]:
-        """The entries of the `state_dict` that are not parameters."""
-        entries = self.module.state_dict(keep_vars=True).items()
-        return {name: entry for name, entry in entries if not isinstance(entry, nn.Parameter)}
-
-    def restore_buffers(self, path: Path) -> None:
-        """Takes up the buffers as they were when this station last saved them."""
-        saved = safetensors.torch.load_file(path)
-        for name, buffer in self.module.named_buffers():
-            if name in saved and saved[name].shape == buffer.shape:
-                buffer.copy_(saved[name])
+                weights = trained.parameter.detach()
+                gradients[index] = gradient.detach().to_dense().add_(weights, alpha=trained.penalty)
 
 
-def average_buffers(model: nn.Module, files: Iterable[Location]) -> None:
-    """Gives `model` the mean of several stations' buffers, such as BatchNorm's statistics.
-
-    A file is a station's `buffers.safetensors`, or a model that it exported. Buffers that are not
-    floating-point, such as counters, are left as they are.
-    """
-    entries = model.state_dict(keep_vars=True)
-    buffers = model.named_buffers()
-    ours = {name: b for name, b in buffers if name in entries and b.is_floating_point()}
-    totals = {name: torch.zeros(b.shape, dtype=torch.float64) for name, b in ours.items()}
-    if not (files := list(files)):
-        raise ValueError("there are no files of buffers to average")
-    for path in files:
-        with safetensors.safe_open(path, "pt") as file:
-            for name, total in totals.items():
-                total += file.get_tensor(name)
-    for name, buffer in ours.items():
-        buffer.copy_(totals[name] / len(files))
-
-
-class Weights:
-    """The trained parameters as flat arrays that the station can write.
-
-    An f32 or bf16 parameter in main memory is written where it lies. Any other goes through a copy.
-    """
-
-    def __init__(self, model: Model) -> None:
-        self._parameters = [trained.parameter for trained in model.trained]
-        self._copies: dict[int, Tensor] = {}
-
-    def arrays(self) -> list[Array]:
-        """One array for each parameter. Follow writes to them with `flush`."""
-        return [as_array(self._copies.get(i, p)) for i, p in self._staged()]
-
-    def flush(self) -> None:
-        """Carries what was written to the copies over to their parameters."""
-        for index, copy in self._copies.items():
-            self._parameters[index].detach().copy_(copy)
-
-    def _staged(self) -> list[tuple[int, nn.Parameter]]:
-        # Checked each time, since `model.to(...)` replaces a parameter's storage.
-        for index, parameter in enumerate(self._parameters):
-            if index not in self._copies and not _is_plain(parameter):
-                self._copies[index] = _plain(parameter)
-        return list(enumerate(self._parameters))
-
-
-def as_array(tensor: Tensor) -> Array:
-    """A flat view of the tensor if it is plain, and otherwise of a copy. bf16 comes as its bits."""
-    flat = _plain(tensor).view(-1)
-    return (
-        flat.numpy() if flat.dtype == torch.float32 else flat.view(torch.int16).numpy().view("u2")
-    )
-
-
-def save_tensors(tensors: dict[str, Any], path: Location, notes: dict[str, str] | None) -> None:
-    seen: set[int] = set()
-    unshared = {}
-    for name, tensor in tensors.items():
-        if isinstance(tensor, Tensor):
-            tensor = tensor.detach().cpu().contiguous()
-            storage = tensor.untyped_storage().data_ptr()
-            unshared[name] = tensor.clone() if storage in seen else tensor
-            seen.add(storage)
-    write_safely(path, lambda draft: safetensors.torch.save_file(unshared, draft, notes))
-
-
-def _is_plain(tensor: Tensor) -> bool:
-    known = tensor.dtype in (torch.float32, torch.bfloat16)
-    return known and tensor.is_cpu and not tensor.is_sparse and tensor.is_contiguous()
-
-
-def _plain(tensor: Tensor) -> Tensor:
-    if _is_plain(tensor):
-        return tensor.detach()
-    return tensor.detach().to_dense().to("cpu", torch.float32).contiguous()
+def _unwrap(module: nn.Module) -> tuple[nn.Module, DistributedDataParallel | None]:
+    """Takes off `torch.compile` and DDP, which would put prefixes on the names at some stations."""
+    ddp = None
+    while True:
+        ddp = module if isinstance(module, DistributedDataParallel) else ddp
+        is_parallel = isinstance(module, DistributedDataParallel | nn.DataParallel)
+        if (inner := module._modules.get("module" if is_parallel else "_orig_mod")) is None:
+            return module, ddp
+        module = inner
 
 
 def _checksum(tensor: Tensor) -> str:

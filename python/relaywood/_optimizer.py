@@ -4,24 +4,28 @@ from __future__ import annotations
 
 import math
 import sys
-from collections.abc import Callable, Iterable, Iterator, Sized
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sized
 from contextlib import contextmanager
 from pathlib import Path
 from types import TracebackType
-from typing import Any, Self, TypeVar
+from typing import Any, Self, SupportsFloat, TypeVar
 
 import torch
 from torch import Tensor, nn
+from torch.distributed import ProcessGroup
 
 from . import _lab, _launch
 from ._files import Location
 from ._groups import Optimizers
 from ._habits import NEW_GROUP, Watch
-from ._model import Model, save_tensors
+from ._metrics import Writer
+from ._model import Model
 from ._native import Error, UnsupportedError
 from ._news import Receipt, Status
 from ._session import Report
 from ._station import Station
+from ._team import Team
+from ._tensors import save_tensors
 
 Batch = TypeVar("Batch")
 
@@ -36,10 +40,18 @@ class Optimizer(torch.optim.Optimizer):
     `folder` is the station's folder, by default `$RELAYWOOD_STATION`. The call returns once the
     model holds the run's weights, and logs what it is waiting for until then. It raises
     `MismatchError` if the model or the optimizer is not the run's.
+
+    The processes that share a `DistributedDataParallel` model are one station. If DDP is put round
+    the model only later, as trainers do, give its `process_group`.
     """
 
     def __init__(
-        self, model: nn.Module, optimizer: Optimizers, folder: Location | None = None
+        self,
+        model: nn.Module,
+        optimizer: Optimizers,
+        folder: Location | None = None,
+        *,
+        process_group: ProcessGroup | None = None,
     ) -> None:
         self._model = Model(model, optimizer)
         # The optimizers' defaults are in their groups already. One's would leak into another's.
@@ -47,12 +59,23 @@ class Optimizer(torch.optim.Optimizer):
         super().__init__(self._model.groups, {} if others else first.defaults)
         self._watch = Watch(self._model)
         self._has_begun = self._is_resuming = self._is_validating = False
-        self._station: Station | _lab.Station | _launch.Founder
+        self._logged_loss: float | None = None
+        self._station: Station | Team | _lab.Station | _launch.Founder
+        if process_group is None and self._model.ddp:
+            process_group = self._model.ddp.process_group
+        group = process_group if process_group and process_group.size() > 1 else None
+        if group and (_lab.connection or _launch.is_launched()):
+            raise UnsupportedError(
+                "each copy of this script is a station of its own, so DDP cannot join them: start"
+                " a station of several processes with torchrun, and give it its folder"
+            )
         with _keeping_denormals():
             if _lab.connection:
                 self._station = _lab.Station(_lab.connection, self._model)
-            elif founder := _launch.founder(self._model.save):
+            elif founder := _launch.founder(self._save_for_founding):
                 self._station = founder
+            elif group:
+                self._station = Team(lambda: _launch.station_folder(folder), self._model, group)
             else:
                 self._station = Station(_launch.station_folder(folder), self._model)
         self._watch.remember_weights()
@@ -81,10 +104,8 @@ class Optimizer(torch.optim.Optimizer):
             return loss
         self._begin()
         self._watch.check()
-        gradients = [trained.parameter.grad for trained in self._model.trained]
-        for trained in self._model.trained:
-            trained.parameter.grad = None
-        value = loss.item() if isinstance(loss, Tensor) else loss
+        value = self._logged_loss if loss is None else _number(loss)
+        gradients, self._logged_loss = self._model.take_gradients(), None
         try:
             self._station.step(gradients, math.nan if value is None else value)
         finally:
@@ -171,6 +192,19 @@ class Optimizer(torch.optim.Optimizer):
                 layer.training = mode
             self._watch.remember_weights()
 
+    def log(self, figures: Mapping[str, Tensor | SupportsFloat]) -> None:
+        """Puts figures of your own on the live page, as means over the stations.
+
+        One called "loss" stands for the `loss` of the next `step()`, for a trainer that gives none.
+        """
+        numbers = {name: _number(value) for name, value in figures.items()}
+        self._logged_loss = numbers.pop("loss", self._logged_loss)
+        self._station.log(numbers)
+
+    def log_to(self, writer: Writer) -> None:
+        """Has the run's figures written to TensorBoard too, through this `SummaryWriter`."""
+        self._station.log_to(writer)
+
     def receipts(self) -> list[Receipt]:
         """What has become of this station's updates since the last call."""
         return self._station.receipts()
@@ -211,6 +245,10 @@ class Optimizer(torch.optim.Optimizer):
         else:
             self._station.close()
 
+    def _save_for_founding(self, path: Path) -> None:
+        self._model.read_rates(self)
+        self._model.save(path)
+
     def _begin(self) -> None:
         """A script may make its scheduler after the wrap, so the rates are settled only here."""
         if self._has_begun:
@@ -225,6 +263,10 @@ class Optimizer(torch.optim.Optimizer):
         if schedule := self._model.schedule:
             self._watch.remember_settings()
             schedule.take_over(self._station.progress, self._watch)
+
+
+def _number(value: Tensor | SupportsFloat) -> float:
+    return float(value.item() if isinstance(value, Tensor) else value)
 
 
 @contextmanager

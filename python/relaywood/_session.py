@@ -6,11 +6,12 @@ import json
 import logging
 import math
 import os
+import threading
 import time
 import warnings
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any, Protocol, SupportsFloat
 
@@ -18,6 +19,7 @@ import numpy.typing as npt
 from safetensors import SafetensorError, safe_open
 
 from . import _exit, _native
+from ._metrics import Metrics, Writer
 from ._news import Receipt, Status, UpdateId
 
 POLL_S = 0.02
@@ -29,6 +31,8 @@ LINGER_S = (3.0, 3600.0)
 STAY_S = 60.0
 #: So many gradients in a row that are not finite are no accident.
 MOST_LEFT_OUT = 100
+#: How often in a step the weights are read ahead of it.
+READS_AHEAD = 4
 
 NO_LEADER = (
     "there is no path to a leader. Most of the council must be up, so start again any stations that"
@@ -41,6 +45,8 @@ log = logging.getLogger("relaywood")
 Array = npt.NDArray[Any]
 #: Makes a flat array for each tensor, or gives its length if it has no gradient.
 Gradients = Callable[[], Sequence[Array | int]]
+#: Stretches of the flat arrays: for each, the array's index, a start and an end.
+Parts = list[tuple[int, int, int]]
 #: Takes a validation loss, and says whether it is the station's best so far.
 Report = Callable[[SupportsFloat], bool]
 
@@ -51,8 +57,8 @@ class Weights(Protocol):
     def arrays(self) -> list[Array]:
         """A flat array for each trained tensor."""
 
-    def flush(self) -> None:
-        """Is called after each write to those."""
+    def flush(self, written: Parts | None) -> None:
+        """Is called after each write to those. None means that all may have changed."""
 
 
 class Session:
@@ -67,8 +73,13 @@ class Session:
         self._closed = False
         # A large gradient is added up on another thread, while the next one is being computed.
         self._helper = ThreadPoolExecutor(1, "relaywood") if self._native.is_large() else None
-        self._submitting: Future[None] | None = None
+        self._submitting: Future[list[_native.Reading] | None] | None = None
+        self._is_submitted, self._is_awaited = threading.Event(), threading.Event()
+        self._exchanged_s = time.monotonic()
         self._reading: _native.Reading | None = None
+        #: The round of the trainer's weights. The node's own can be ahead of it.
+        self._round = 0
+        self._metrics = Metrics(self._native)
         self._left_out = 0
         self._progress = 0.0
         self._overfitting: str | None = None
@@ -81,6 +92,7 @@ class Session:
 
     def _join(self) -> None:
         self._wait("the run's model", lambda: self._read() or self._read_final())
+        self._weights.flush(None)
 
     def check(self, description: str) -> None:
         """Compares it with the run's in full. The start allows for a scheduler that is yet to come."""
@@ -92,10 +104,13 @@ class Session:
             self._progress = self._native.try_progress() or self._progress
         return self._progress
 
-    def submit(self, gradients: Gradients, loss: float) -> None:
-        reading = self._reading
-        if reading is None:
+    def reading(self) -> _native.Reading:
+        if self._reading is None:
             raise _native.Error("the run had closed before this station started")
+        return self._reading
+
+    def submit(self, gradients: Gradients, loss: float) -> None:
+        reading = self.reading()
         if self._helper and not self._closed:
             self._await_submission()
             self._read()
@@ -103,17 +118,52 @@ class Session:
         else:
             self._submit(reading, gradients, loss)
             self._read()
+        self._metrics.write()
 
-    def _submit(self, reading: _native.Reading, gradients: Gradients, loss: float) -> None:
-        arrays = gradients()
-        self._left_out = 0 if self._native.submit(reading, arrays, loss) else self._left_out + 1
+    def exchange(
+        self, at: _native.Reading, send: Callable[[], tuple[Gradients, float, int]]
+    ) -> None:
+        """`submit`, for a large model whose arrays are only copies of the trainer's weights. The
+        helper can then do the reading too, ahead of the next step."""
+        assert self._helper
+        self._await_submission()
+        arrays, now_s = self._weights.arrays(), time.monotonic()
+        gradients, loss, steps = send()
+        pause_s, self._exchanged_s = (now_s - self._exchanged_s) / steps / READS_AHEAD, now_s
+
+        def work() -> list[_native.Reading]:
+            try:
+                self._submit(at, gradients, loss, steps)
+                readings = [self._native.read(arrays)]
+            finally:
+                self._is_submitted.set()
+            while len(readings) < READS_AHEAD and not self._is_awaited.wait(min(pause_s, 1.0)):
+                readings.append(self._native.read(arrays))
+            return [reading for reading in readings if reading]
+
+        self._is_submitted.clear()
+        self._is_awaited.clear()
+        self._submitting = self._helper.submit(work)
+        self._metrics.write()
+
+    def is_submitting(self) -> bool:
+        """Whether `exchange` would have to wait."""
+        return bool(self._submitting) and not self._is_submitted.is_set()
+
+    def _submit(
+        self, at: _native.Reading, gradients: Gradients, loss: float, steps: int = 1
+    ) -> None:
+        self.note_finite(self._native.submit(at, gradients(), loss, steps))
+
+    def note_finite(self, is_finite: bool) -> None:
+        self._left_out = 0 if is_finite else self._left_out + 1
         if self._left_out >= MOST_LEFT_OUT:
             raise _native.Error(
                 f"{self._left_out} gradients in a row held a NaN or an infinity, so the run learns"
                 " nothing from this station: look for missing values in its data, or for an overflow"
             )
         if self._left_out:
-            warnings.warn("a gradient held a NaN or an infinity, and was left out", stacklevel=6)
+            warnings.warn("a gradient held a NaN or an infinity, and was left out", stacklevel=7)
 
     def rewrite_weights(self) -> None:
         """Writes all of them. A read of a large model writes only what has changed."""
@@ -123,8 +173,7 @@ class Session:
 
     def _read_sealed(self) -> None:
         self._await_submission()
-        self._wait("the sealed weights", lambda: self._native.read_sealed(self._weights.arrays()))
-        self._weights.flush()
+        self._wait("the sealed weights", lambda: self._read_whole(self._native.read_sealed))
 
     @contextmanager
     def validation(self, save: Callable[[Path, dict[str, str]], None]) -> Iterator[Report]:
@@ -156,7 +205,7 @@ class Session:
         path = self._folder / "best.safetensors"
         try:
             if is_best := loss < _loss_in(path):
-                save(path, {"validation_loss": repr(loss), "round": str(self._native.round())})
+                save(path, {"validation_loss": repr(loss), "round": str(self._round)})
         except (OSError, SafetensorError) as error:
             log.warning("cannot keep the best weights in %s: %s", path, error)
             return False
@@ -165,17 +214,27 @@ class Session:
     def _await_submission(self) -> None:
         submitting, self._submitting = self._submitting, None
         if submitting:
-            submitting.result()
+            self._is_awaited.set()
+            for reading in submitting.result() or []:
+                self._take(reading)
+
+    def _take(self, reading: _native.Reading) -> None:
+        self._reading, self._round = reading, reading.round
+        self._weights.flush(reading.written)
 
     def _read(self) -> bool:
-        self._reading = self._native.read(self._weights.arrays())
-        self._weights.flush()
-        return self._reading is not None
+        if reading := self._native.read(self._weights.arrays()):
+            self._take(reading)
+        return reading is not None
 
     def _read_final(self) -> bool:
-        if is_final := self._native.read_final(self._weights.arrays()):
-            self._weights.flush()
-        return is_final
+        return self._read_whole(self._native.read_final)
+
+    def _read_whole(self, read: Callable[[list[Array]], int | None]) -> bool:
+        if (round := read(self._weights.arrays())) is not None:
+            self._round = round
+            self._weights.flush(None)
+        return round is not None
 
     def _wait(self, what: str, done: Callable[[], bool], timeout_s: float = math.inf) -> None:
         """Polls from Python, so that signals are handled meanwhile."""
@@ -194,11 +253,18 @@ class Session:
     def set_rows(self, rows: int) -> None:
         self._native.set_rows(rows)
 
+    def log(self, figures: Mapping[str, SupportsFloat]) -> None:
+        if not self._closed:
+            self._metrics.log(figures)
+
+    def log_to(self, writer: Writer) -> None:
+        self._metrics.writers.append(writer)
+
     def is_running(self) -> bool:
         return not self._closed and not self._native.is_over()
 
     def status(self) -> Status:
-        return Status(**json.loads(self._native.status()))
+        return Status(round=self._round, **json.loads(self._native.status()))
 
     def receipts(self) -> list[Receipt]:
         return [Receipt(UpdateId(*entry[0]), *entry[1:]) for entry in self._native.receipts()]
@@ -240,7 +306,10 @@ class Session:
         self._closed = True
         _exit.unregister(self)
         if self._helper:
+            self._is_awaited.set()
             self._helper.shutdown()
+        with suppress(_native.Error, OSError):
+            self._metrics.write(is_last=True)
         self._native.stop()
         self._after_close()
 

@@ -27,9 +27,10 @@ import safetensors.numpy
 
 from . import _launch, _local
 from ._files import Location, write_safely
+from ._metrics import Writer
 from ._native import Error
 from ._news import Receipt, Status
-from ._session import Array, Report, Session
+from ._session import Array, Parts, Report, Session
 
 __all__ = ["SGD", "AdamW", "Station", "found_locally", "save"]
 
@@ -112,6 +113,14 @@ class Station:
             finally:
                 self._is_validating = False
 
+    def log(self, figures: Mapping[str, SupportsFloat]) -> None:
+        """Puts figures of your own on the live page, as means over the stations."""
+        self._session.log(figures)
+
+    def log_to(self, writer: Writer) -> None:
+        """Has the run's figures written to TensorBoard too, through this `SummaryWriter`."""
+        self._session.log_to(writer)
+
     def receipts(self) -> list[Receipt]:
         """What has become of this station's updates since the last call."""
         return self._session.receipts()
@@ -178,7 +187,7 @@ class _Own:
     def arrays(self) -> list[Array]:
         return self._flat
 
-    def flush(self) -> None:
+    def flush(self, written: Parts | None) -> None:
         pass
 
 

@@ -6,6 +6,7 @@ import sys
 from pathlib import Path
 
 import pytest
+import safetensors.numpy
 
 EXAMPLES = Path(__file__).parents[2] / "examples"
 STATIONS, DURATION_S, SLOWEST_STEPS_PER_S = 8, 45, 5
@@ -60,6 +61,8 @@ def test_a_model_is_scored_with_the_mean_of_the_stations_buffers(command, tmp_pa
     lab(command, scenario, tmp_path / "out")
     report = json.loads((tmp_path / "out/report.json").read_text())
     assert report["worst_station_accuracy"] == pytest.approx(20)
+    final = safetensors.numpy.load_file(tmp_path / "out/models/station-0001.safetensors")
+    assert final["running_mean"] == pytest.approx(20)
 
 
 def test_a_script_that_fails_is_quoted(command, tmp_path):

@@ -109,11 +109,10 @@ def test_buffers_that_cannot_be_saved_do_not_stop_training(start, tmp_path, monk
     assert "cannot save the buffers" in caplog.text
 
 
-def test_stations_buffers_can_be_averaged(start, tmp_path, caplog):
+def test_stations_buffers_can_be_averaged(start, tmp_path):
     for mean, (model, optimizer) in zip((1.0, 5.0), start(build, stations=2), strict=True):
         model[1].running_mean.fill_(mean)
         optimizer.close()
-    assert "average_buffers" in caplog.text
     model, _ = build()
     relaywood.average_buffers(model, tmp_path.glob("*/buffers.safetensors"))
     assert model[1].running_mean.tolist() == [3.0] * 4

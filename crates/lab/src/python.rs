@@ -126,6 +126,21 @@ impl Host {
     }
 }
 
+/// The mean of the buffers that the trainers have last left beside the host's socket, as a flat list.
+pub fn mean_statistics(socket: &Path) -> Result<Vec<f32>> {
+    let entries = std::fs::read_dir(socket.with_file_name("."))?.flatten();
+    let mut paths = Vec::from_iter(entries.map(|entry| entry.path()));
+    paths.retain(|path| path.extension().is_some_and(|extension| extension == "statistics"));
+    paths.sort();
+    let mut sums = Vec::new();
+    for path in &paths {
+        let values: Vec<f32> = bytemuck::pod_collect_to_vec(&std::fs::read(path)?);
+        sums.resize(values.len(), 0.0);
+        sums.iter_mut().zip(values).for_each(|(sum, value)| *sum += f64::from(value));
+    }
+    Ok(sums.iter().map(|sum| (sum / paths.len() as f64) as f32).collect())
+}
+
 fn spawn(script: &Script, socket: &Path, log: File) -> Result<Child> {
     Command::new(&script.python)
         .args(["-c", HOST])

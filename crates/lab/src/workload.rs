@@ -10,7 +10,7 @@ use relaywood_task::{Dataset, Mlp, Synthetic, Task, shard_path};
 
 use crate::control::{Assignment, Briefing, Shape};
 use crate::folder::Folder;
-use crate::python::{Connection, Host};
+use crate::python::{self, Connection, Host};
 use crate::scenario::Scenario;
 
 /// Every station holds several copies of the model, and they all share one machine.
@@ -119,8 +119,9 @@ impl Briefing {
         let path = self.folder.model(station);
         match &self.assignment {
             Assignment::BuiltIn { shape, .. } => shape.mlp().export(weights, &path)?,
-            Assignment::Script { .. } => {
-                Architecture::of(&self.genesis).write(weights, &[self.folder.initial()], &path)?;
+            Assignment::Script { socket } => {
+                let (buffers, rest) = (python::mean_statistics(socket)?, [self.folder.initial()]);
+                Architecture::of(&self.genesis).write(weights, &buffers, &rest, &path)?;
             }
         }
         Ok(())

@@ -41,6 +41,7 @@ pub use io::reason::MoveReason;
 pub use io::{Event, File, Flush, Keys, Link, Output, Rejection, Ticket, Write};
 pub use node::{Node, NodeConfig, founding_writes};
 pub use origin::view::View;
+pub use relay::buffers::BufferMean;
 pub use sealing::period::Limit;
 pub use sealing::table::Row;
 pub use state::absent::Absent;
@@ -61,8 +62,9 @@ pub use state::seal::{Amendment, Coarse, Seal, Start};
 pub use state::update::{Entry, RoundParams, Update, Verdict, Weighting};
 pub use state::version::{Version, WrongBuild};
 pub use telemetry::{
-    Bottleneck, Condition, Curve, Losses, Monitor, Overfitting, Percentiles, Repair, RunSummary,
-    StationMetrics, StationStatus, Status, Stopwatch, TelemetryMessage, Timing,
+    Bottleneck, Condition, Curve, Losses, MAX_SCALAR_NAME, MAX_SCALARS, Monitor, Overfitting,
+    Percentiles, Repair, RunSummary, Scalars, StationMetrics, StationStatus, Status, Stopwatch,
+    TelemetryMessage, Timing,
 };
 pub use tree::plan::{Busiest, Choice, Direction, Forecast, Plan};
 pub use wire::decoding::Decoder;

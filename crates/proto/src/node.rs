@@ -224,6 +224,19 @@ impl Node {
         self.telemetry.validation_loss = Some(loss).filter(|loss| loss.is_finite());
     }
 
+    /// The trainer has logged a figure of its own. Only what operators see depends on it.
+    pub fn handle_scalar(&mut self, name: String, value: f32) {
+        self.telemetry.logged.add(name, value);
+    }
+
+    /// The trainer's buffers, of which the final model gets the mean over the stations. Those that no
+    /// step `has_moved` since the start count only if nobody has better ones.
+    pub fn handle_buffers(&mut self, values: Arc<[f32]>, has_moved: bool) {
+        let chain = self.follower.chain();
+        let trained_s = chain.elapsed_s().min(chain.planned_s(self.cx.settings()));
+        self.relay.set_buffers(&self.cx, chain, values, if has_moved { trained_s } else { 0.0 });
+    }
+
     /// The trainer's answer to [`Output::Flush`]. `base` is the oldest [`View::base`] of the work in it.
     ///
     /// # Panics
@@ -401,6 +414,7 @@ impl Node {
             (In(peer), Want { edge, fragment, have }) => {
                 relay.handle_want(chain, peer, edge, fragment, have)?;
             }
+            (In(peer), Buffers(mean)) => relay.handle_buffers(chain, peer, mean),
             (In(_), WantMetadata) => follower.handle_want_metadata(cx, link),
 
             (Out(peer), Heartbeat(heartbeat)) => self.on_heartbeat(peer, heartbeat)?,
@@ -513,6 +527,7 @@ impl Node {
         pacing.policy_mut(place).relay(cx, follower, origin, relay, place);
         relay.take_over_from_raft(|child| consensus.has_stored(child));
         relay.feed_children(cx, follower);
+        relay.send_buffers(cx, follower.chain(), place);
         follower.advance(cx, place, consensus.seat().is_some());
     }
 
@@ -727,8 +742,8 @@ impl Node {
     }
 
     fn refresh_row(&mut self) {
-        let row =
-            Row::own(&self.cx, &self.follower, &self.origin, &self.consensus, self.tree.need());
+        let Node { cx, follower, origin, relay, consensus, tree, .. } = &*self;
+        let row = Row::own(cx, follower, origin, consensus, relay.has_buffers(), tree.need());
         self.table.keep_own(self.cx.now, row);
     }
 

@@ -26,6 +26,10 @@ mod _native {
     #[pymodule_export]
     use super::founding::found_locally;
     #[pymodule_export]
+    const MAX_SCALARS: usize = relaywood_proto::MAX_SCALARS;
+    #[pymodule_export]
+    const MAX_SCALAR_NAME: usize = relaywood_proto::MAX_SCALAR_NAME;
+    #[pymodule_export]
     use super::station::{Reading, Station};
     #[pymodule_export]
     use super::{Error, MismatchError, UnsupportedError};

@@ -4,14 +4,15 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, TryRecvError};
 
+use numpy::PyReadonlyArray1;
 use parking_lot::Mutex;
 use pyo3::prelude::*;
-use relaywood_proto::{Genesis, Node, Round, UpdateId, Verdict};
+use relaywood_proto::{BufferMean, Genesis, Node, Round, RunSummary, UpdateId, Verdict};
 use relaywood_station::deploy::{Architecture, Folder};
 use relaywood_station::monitor::{LevelFilter, STDERR, log_to_stderr};
 use relaywood_station::{self as station, Receipt, Trainer};
 
-use crate::tensors::{Flat, Readable, Sink, Source, Writable};
+use crate::tensors::{Flat, Part, Readable, Sink, Source, Writable};
 use crate::{Error, raise};
 
 /// An update's id, its state, and the round and age of its verdict.
@@ -19,7 +20,21 @@ type Entry = ((u32, u32, u32), &'static str, Option<u64>, Option<u32>);
 
 /// What was known when the weights were read. It goes back with the gradient taken there.
 #[pyclass(frozen, module = "relaywood._native")]
-pub struct Reading(station::Reading);
+pub struct Reading {
+    rounds: station::Reading,
+    /// The parts of a large model that this read wrote. Of a small one it writes all.
+    #[pyo3(get)]
+    written: Option<Vec<Part>>,
+}
+
+#[pymethods]
+impl Reading {
+    /// The newest round that all of those weights have had.
+    #[getter]
+    fn round(&self) -> u64 {
+        self.rounds.round().0
+    }
+}
 
 /// A running station.
 #[pyclass(frozen, module = "relaywood._native")]
@@ -28,8 +43,6 @@ pub struct Station {
     trainer: Mutex<Trainer>,
     receipts: Mutex<Receiver<Receipt>>,
     genesis: Arc<Genesis>,
-    /// The round of the weights that were last written. The node's own can be ahead of any read.
-    round: Mutex<Round>,
 }
 
 /// The lines do not go through Python's `logging`, because the station must never wait for the GIL.
@@ -67,18 +80,13 @@ impl Station {
         py.detach(|| self.station.try_inspect(|node| self.progress(node))).map_err(raise)
     }
 
-    /// The round of the weights that were last written.
-    fn round(&self) -> u64 {
-        self.round.lock().0
-    }
-
     /// The digest that names the run.
     fn run(&self) -> String {
         self.genesis.digest().to_string()
     }
 
     fn is_large(&self) -> bool {
-        self.trainer.lock().is_large()
+        self.genesis.settings.layout.is_large()
     }
 
     fn set_rows(&self, py: Python, rows: usize) {
@@ -91,29 +99,58 @@ impl Station {
         let read = || {
             let mut trainer = self.trainer.lock();
             trainer.check_len(weights.len())?;
-            trainer.read_into(|start, values| weights.write(start, values))
+            let mut parts = Vec::new();
+            let rounds = trainer.read_into(|at, values| weights.write(at, values, &mut parts))?;
+            let written = trainer.is_large().then_some(parts);
+            Ok(rounds.map(|rounds| Reading { rounds, written }))
         };
-        let reading = py.detach(read).map_err(raise)?;
-        reading.iter().for_each(|reading| *self.round.lock() = reading.round());
-        Ok(reading.map(Reading))
+        py.detach(read).map_err(raise)
     }
 
-    /// Writes the sealed weights. False until every fragment is here.
-    fn read_sealed(&self, py: Python, mut weights: Vec<Writable>) -> PyResult<bool> {
+    /// Writes the sealed weights, and gives their round. None until every fragment is here.
+    fn read_sealed(&self, py: Python, mut weights: Vec<Writable>) -> PyResult<Option<u64>> {
         let mut weights = Flat::of_mut(&mut weights)?;
         let read = || {
             let mut trainer = self.trainer.lock();
             trainer.check_len(weights.len())?;
-            trainer.read_sealed_into(|start, values| weights.write(start, values))
+            trainer.read_sealed_into(|at, values| weights.write(at, values, &mut Vec::new()))
         };
-        let round = py.detach(read).map_err(raise)?;
-        Ok(round.inspect(|round| *self.round.lock() = *round).is_some())
+        Ok(py.detach(read).map_err(raise)?.map(|round| round.0))
     }
 
     /// Reports a validation loss, and says how the run is overfitting, if it is.
     fn report_validation(&self, py: Python, loss: f32) -> PyResult<Option<String>> {
         py.detach(|| self.trainer.lock().report_validation(loss));
         py.detach(|| self.station.inspect(overfitting)).map_err(raise)
+    }
+
+    /// Puts a figure on the live page.
+    fn log(&self, name: String, value: f32) {
+        self.station.log(name, value);
+    }
+
+    /// The leader's summaries since this training time, as JSON. There are none while the node is busy.
+    fn summaries(&self, py: Python, after_ms: u64) -> PyResult<String> {
+        let look = |node: &Node| {
+            let all = node.monitor().run_summaries().map(|(_, summary)| summary);
+            all.filter(|summary| summary.elapsed_ms > after_ms).cloned().collect()
+        };
+        let news: Option<Vec<RunSummary>> =
+            py.detach(|| self.station.try_inspect(look)).map_err(raise)?;
+        Ok(serde_json::json!(news.unwrap_or_default()).to_string())
+    }
+
+    /// Hands over the buffers, for the mean at the close. False if they are too many.
+    fn set_buffers(&self, values: PyReadonlyArray1<f32>, has_moved: bool) -> PyResult<bool> {
+        let values = values.as_slice()?;
+        self.station.set_buffers(values.into(), has_moved);
+        Ok(values.len() <= BufferMean::most_values(&self.genesis.settings.layout))
+    }
+
+    /// That mean. It is empty until the run has closed.
+    fn final_buffers(&self, py: Python) -> PyResult<Vec<f32>> {
+        let look = |node: &Node| node.chain().metadata().admin.buffers.to_vec();
+        py.detach(|| self.station.inspect(look)).map_err(raise)
     }
 
     /// False if the gradient is not finite, and so was left out.
@@ -123,6 +160,7 @@ impl Station {
         at: &Reading,
         gradient: Vec<Readable>,
         loss: f32,
+        steps: u32,
     ) -> PyResult<bool> {
         let gradient = Flat::of(&gradient)?;
         let submit = || {
@@ -132,16 +170,16 @@ impl Station {
                 return Ok(false);
             }
             trainer
-                .submit_from(&at.0, |range, take| gradient.lend(range, take), loss)
+                .submit_from(&at.rounds, |range, take| gradient.lend(range, take), loss, steps)
                 .map(|()| true)
         };
         py.detach(submit).map_err(raise)
     }
 
-    /// Writes the run's final weights. False until the run has closed and they are all here.
-    fn read_final(&self, py: Python, mut weights: Vec<Writable>) -> PyResult<bool> {
+    /// Writes the run's final weights, and gives their round. None until the run has closed and they are all here.
+    fn read_final(&self, py: Python, mut weights: Vec<Writable>) -> PyResult<Option<u64>> {
         let mut weights = Flat::of_mut(&mut weights)?;
-        py.detach(|| self.write_final(&mut weights)).map_err(raise)
+        Ok(py.detach(|| self.write_final(&mut weights)).map_err(raise)?.map(|round| round.0))
     }
 
     /// Whether training is over. A node that is busy is not waited for: the next call will tell.
@@ -149,7 +187,7 @@ impl Station {
         Ok(py.detach(|| self.station.try_inspect(Node::is_over)).map_err(raise)?.unwrap_or(false))
     }
 
-    /// The fields of `relaywood.Status`, as JSON.
+    /// The fields of `relaywood.Status`, as JSON, apart from the round.
     fn status(&self, py: Python) -> PyResult<String> {
         let look =
             |node: &Node| (node.chain().roster().size(), self.progress(node), overfitting(node));
@@ -159,7 +197,6 @@ impl Station {
         let diverging = status.node.diverging.map(|diverging| diverging.to_string());
         let slow = status.node.bottleneck.map(|part| part.to_string());
         let fields = serde_json::json!({
-            "round": self.round(),
             "stations": stations,
             "progress": progress,
             "connected": status.node.rooted,
@@ -221,7 +258,6 @@ impl Station {
             trainer: Mutex::new(station.trainer()),
             receipts: Mutex::new(station.receipts()),
             genesis: folder.genesis().clone(),
-            round: Mutex::default(),
             station,
         })
     }
@@ -231,19 +267,20 @@ impl Station {
         (node.chain().elapsed_s() / planned_s).min(1.0)
     }
 
-    fn write_final(&self, weights: &mut Flat<Sink>) -> station::Result<bool> {
+    fn write_final(&self, weights: &mut Flat<Sink>) -> station::Result<Option<Round>> {
         self.station.check_working()?;
         self.trainer.lock().check_len(weights.len())?;
         let parts = self.station.inspect(|node| {
             let parts = node.chain().metadata().admin.closed.then(|| node.all_params())??;
             Some((node.chain().layout().clone(), node.chain().round(), parts))
         })?;
-        let Some((layout, round, parts)) = parts else { return Ok(false) };
-        *self.round.lock() = round;
+        let Some((layout, round, parts)) = parts else { return Ok(None) };
         for (fragment, params) in layout.fragment_ids().zip(parts) {
-            layout.scatter_with(fragment, params.weights(), |at, strip| weights.write(at, strip));
+            layout.scatter_with(fragment, params.weights(), |at, strip| {
+                weights.write(at, strip, &mut Vec::new())
+            });
         }
-        Ok(true)
+        Ok(Some(round))
     }
 }
 

@@ -36,6 +36,9 @@ pub enum Sink<'a> {
     Bf16(&'a mut [u16]),
 }
 
+/// A tensor's index, and the start and the end of a part of it.
+pub type Part = (usize, usize, usize);
+
 /// Tensors laid end to end. Unlike the arrays behind it, it may be used without the GIL.
 pub struct Flat<T>(Vec<(Range<usize>, T)>);
 
@@ -111,12 +114,13 @@ impl<'a> Flat<Sink<'a>> {
         }))
     }
 
-    /// Overwrites the list from `start` on.
-    pub fn write(&mut self, mut start: usize, mut values: &[f32]) {
+    /// Overwrites the list from `start` on, and says which parts those were.
+    pub fn write(&mut self, mut start: usize, mut values: &[f32], parts: &mut Vec<Part>) {
         while !values.is_empty() {
             let (index, part) = self.locate(&(start..start + values.len()));
             let (head, rest) = values.split_at(part.len());
             (start, values) = (start + part.len(), rest);
+            parts.push((index, part.start, part.end));
             match &mut self.0[index].1 {
                 Sink::F32(out) => out[part].copy_from_slice(head),
                 Sink::Bf16(out) => {

@@ -125,6 +125,13 @@ impl World {
         self.hosts[id.index()].process.as_mut().is_some_and(|process| process.node.watch())
     }
 
+    /// Has a station's trainer hand over its buffers.
+    pub fn set_buffers(&mut self, id: StationId, values: &[f32]) {
+        if let Some(process) = &mut self.hosts[id.index()].process {
+            process.node.handle_buffers(values.into(), true);
+        }
+    }
+
     /// Every station that is running.
     pub fn nodes(&self) -> impl Iterator<Item = (StationId, &Node)> {
         self.ids().filter_map(|id| Some((id, self.node(id)?)))

@@ -41,6 +41,28 @@ fn a_relay_that_pauses_does_not_stand_in_for_a_station_that_is_away() {
 }
 
 #[test]
+fn every_station_ends_with_the_mean_of_the_trusted_stations_buffers() {
+    for seed in 0..4 {
+        let mut scenario = short_run(32, seed);
+        scenario.machines[31].trust = Trust::Partial;
+        // The lead changes while the close waits for a station that is cut off.
+        scenario.faults =
+            vec![fault(12, 30, station(30), CUT_OFF), fault(20, 24, Target::Leader, Harm::Pause)];
+        let mut world = World::new(scenario);
+        world.run_until(11 * SECOND).unwrap();
+        for id in 0..32 {
+            let value = if id == 31 { 1e9 } else { id as f32 };
+            world.set_buffers(StationId(id), &[value, 0.1]);
+        }
+        assert_eq!(closing_by(&mut world, 60), Some(vec![]));
+        let means = world.nodes().map(|(_, node)| &node.chain().metadata().admin.buffers);
+        let means = Vec::from_iter(means);
+        assert!(means.len() == 32 && means.iter().all(|mean| *mean == means[0]));
+        assert!((means[0][0] - 15.0).abs() < 0.2 && means[0][1] == 0.1, "{means:?}");
+    }
+}
+
+#[test]
 fn a_leaf_with_many_parents_does_not_stand_in_for_one_either() {
     // On this seed the liar's figures are true, and it speaks for the others.
     let mut scenario = short_run(12, 13);

@@ -189,7 +189,7 @@ fn train(mut trainer: Trainer, noise: &Noise, weights: &mut [f32], step: Duratio
         let began = Instant::now();
         if let Some(reading) = &reading {
             assert!(noise.is_finite());
-            trainer.submit_from(reading, |range, take| take(noise.strip(range)), 1.0)?;
+            trainer.submit_from(reading, |range, take| take(noise.strip(range)), 1.0, 1)?;
         }
         let write = |at, values: &[f32]| weights[at..][..values.len()].copy_from_slice(values);
         reading = trainer.read_into(write)?;

@@ -162,6 +162,12 @@ impl Driver {
             self.next_sample = now + SAMPLE_EVERY;
             node.handle_sample(now, sample);
         }
+        let mut activity = shared.activity.lock();
+        if let Some((values, has_moved)) = activity.buffers.take() {
+            node.handle_buffers(values, has_moved);
+        }
+        activity.scalars.drain(..).for_each(|(name, value)| node.handle_scalar(name, value));
+        drop(activity);
         self.network.follow_roster(&mut node, now);
         self.drain(&mut node, now);
         let now = shared.now();

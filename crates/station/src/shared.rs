@@ -40,6 +40,9 @@ pub struct Activity {
     pub corruptions: u64,
     /// The trainer's latest measurements, until the node has them.
     pub sample: Option<Sample>,
+    /// The same for its buffers, with whether a step has moved them, and for what it has logged.
+    pub buffers: Option<(Arc<[f32]>, bool)>,
+    pub scalars: Vec<(String, f32)>,
     /// Why the disk is not taking writes.
     pub trouble: Option<String>,
     /// Why a station that we dialled would not admit us, if one has since the last seal.

@@ -123,6 +123,16 @@ impl Station {
         self.shared.wake.notify_one();
     }
 
+    /// See [`Node::handle_buffers`]. It does not wait for the node.
+    pub fn set_buffers(&self, values: Arc<[f32]>, has_moved: bool) {
+        self.shared.activity.lock().buffers = Some((values, has_moved));
+    }
+
+    /// Puts a figure of the trainer's own on the live page. It does not wait for the node.
+    pub fn log(&self, name: String, value: f32) {
+        self.shared.activity.lock().scalars.push((name, value));
+    }
+
     /// For tests: see [`Node::flip_bit`].
     pub fn flip_bit(&self, place: Flip, bit: usize) -> bool {
         self.shared.node.lock().flip_bit(place, bit)

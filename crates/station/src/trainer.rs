@@ -95,7 +95,7 @@ impl Trainer {
         }
     }
 
-    /// Says how many training examples this station holds. It is optional. A run that was given
+    /// Says how many training examples this station holds. It is optional.
     /// A run that is given SGD goes further when it knows that there is too much data to overfit.
     pub fn set_rows(&mut self, rows: usize) {
         self.sample.rows = rows as f32;
@@ -187,16 +187,18 @@ impl Trainer {
         if !gradient.chunks(4096).all(finite) {
             return Err(Error::NotFinite);
         }
-        self.submit_from(&reading, |range, take| take(&gradient[range]), loss)
+        self.submit_from(&reading, |range, take| take(&gradient[range]), loss, 1)
     }
 
     /// [`submit`](Self::submit), for a finite gradient that is not one slice, and that was taken at
     /// any earlier reading. `lend` shows a part of the flat list to a function, in any number of pieces.
+    /// The gradient and the loss may be the means of several `steps`.
     pub fn submit_from(
         &mut self,
         reading: &Reading,
         lend: impl Fn(Range<usize>, &mut dyn FnMut(&[f32])) + Sync,
         loss: f32,
+        steps: u32,
     ) -> Result<()> {
         self.shared.check_working()?;
         let threads = if self.is_large() { SUBMIT_THREADS } else { 1 };
@@ -232,7 +234,7 @@ impl Trainer {
             let ours = add(0, &mut self.part);
             ours + helpers.into_iter().filter_map(|helper| helper.join().ok()).sum::<f32>()
         });
-        self.measure(norms / self.layout.fragments as f32, loss);
+        self.measure(norms / self.layout.fragments as f32, loss, steps.max(1));
         Ok(())
     }
 
@@ -249,7 +251,7 @@ impl Trainer {
         views.into_iter().map(change).sum()
     }
 
-    fn measure(&mut self, norm: f32, loss: f32) {
+    fn measure(&mut self, norm: f32, loss: f32, steps: u32) {
         let smooth = |average: &mut f32, value: f32| {
             *average += (value - *average) * if *average == 0.0 { 1.0 } else { SMOOTHING };
         };
@@ -258,14 +260,14 @@ impl Trainer {
             // One long gap, for a pause or an evaluation, says little about the next step.
             let known_s = self.sample.step_s;
             let limit_s = if known_s > 0.0 { 4.0 * known_s } else { f32::INFINITY };
-            smooth(&mut self.sample.step_s, (now - before).as_secs_f32().min(limit_s));
+            smooth(&mut self.sample.step_s, ((now - before) / steps).as_secs_f32().min(limit_s));
         }
         if loss.is_finite() {
             smooth(&mut self.sample.loss, self.last_losses.median_with(loss));
         }
         self.sample.norm = norm;
         let mut activity = self.shared.activity.lock();
-        activity.steps += 1;
+        activity.steps += u64::from(steps);
         activity.sample = Some(self.sample);
     }
 

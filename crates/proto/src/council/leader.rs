@@ -136,7 +136,10 @@ impl Leader {
         let mut amendments = self.amendments(cx, council, chain, relay, briefing);
         amendments.extend(self.absences(cx.now, table, &quorum));
         // This comes after the others, which were worked out for the roster as it was.
-        amendments.extend(self.commanded_amendment(cx, chain, table));
+        amendments.extend(self.commanded_amendment(cx, chain, table, relay));
+        if let Some(Amendment::Close { .. }) = amendments.last() {
+            amendments.extend(relay.buffer_mean(cx).map(|mean| Amendment::Buffers(mean.values)));
+        }
         let Some(sealer) = &mut self.sealer else { return };
         let (tree, widths) = (&*briefing.tree, sealer.widths(cx.settings()));
         // Orphans end up at the leader, so it may have far more to carry than the plan says.
@@ -232,6 +235,7 @@ impl Leader {
         cx: &Context,
         chain: &Chain,
         table: &Table,
+        relay: &Relay,
     ) -> Option<Amendment> {
         let (command, sealer) = (self.command.take(), self.sealer.as_ref()?);
         let metadata = sealer.tip().metadata();
@@ -258,7 +262,11 @@ impl Leader {
         (undrained.is_empty() || gives_up).then_some(())?;
         // Rounded weights are owed their remainder, which they get once the optimiser has stopped.
         let (round, layout) = (sealer.tip().round(), chain.layout());
-        let waited = layout.age(*self.closable_at.get_or_insert(round), round);
+        let since = *self.closable_at.get_or_insert(round);
+        let waited = layout.age(since, round);
+        let senders = table.present(cx.now).filter(|row| row.has_buffers).count() as u32;
+        let waited_for = round.since(since) as Micros * sealer.schedule().period;
+        (relay.buffer_count(cx) >= senders || waited_for > DRAIN_WAIT).then_some(())?;
         let is_owed = cx.settings().is_coarse() && !metadata.marks.iter().all(|mark| mark.at_rest);
         (!is_owed || waited >= PAYOUT_SWEEPS).then_some(Amendment::Close { undrained })
     }
@@ -323,6 +331,7 @@ mod tests {
                 durable: Round(9),
                 promised,
                 drained: false,
+                has_buffers: false,
                 sample: Default::default(),
                 need: 0,
                 newest: Default::default(),

@@ -16,8 +16,8 @@ use crate::timers::{
     MAX_PARCEL_MARGIN, MAX_PERIOD, MAX_RARE_DELAY, NEEDY_FOR, PING_INTERVAL, SEALS_ONLY_FOR,
 };
 use crate::{
-    Chain, EdgeId, FragmentId, Layout, Link, MS, Message, Micros, Packed, Remainder, Report, Round,
-    RoundParams, SECOND, Schedule, Seal, StationId, Vector,
+    BufferMean, Chain, EdgeId, FragmentId, Layout, Link, MS, Message, Micros, Packed, Remainder,
+    Report, Round, RoundParams, SECOND, Schedule, Seal, StationId, Vector,
 };
 
 /// The far end of a connection that came in.
@@ -41,6 +41,8 @@ pub(crate) struct Child {
     /// In a synchronous run, the last round that its branch is done with.
     pub delivered: Round,
     pub subscription: Subscription,
+    /// The mean of its branch's buffers, once training is over.
+    pub buffers: Option<BufferMean>,
     /// The next seal to send.
     next: Round,
     /// A parcel that we did not hold is in the child's tally and not in ours, so up to its round
@@ -138,6 +140,7 @@ impl Child {
             report: Report::default(),
             delivered: Round(0),
             subscription: Subscription::default(),
+            buffers: None,
             next: round + 1,
             untallied_through: Round(0),
             behind: BTreeMap::new(),

@@ -2,9 +2,11 @@
 //!
 //! It is told when to send. What has crossed each edge, so that nothing is counted twice, it knows itself.
 
+pub(crate) mod buffers;
 pub(crate) mod children;
 pub(crate) mod sums;
 
+use self::buffers::Buffers;
 use self::children::{Child, Children, Guest, SharedCoding};
 use self::sums::{Open, Source, Sum, Sums};
 use crate::config::MAX_WINDOW;
@@ -22,6 +24,7 @@ use crate::{
 pub(crate) struct Relay {
     sums: Sums,
     children: Children,
+    buffers: Buffers,
 }
 
 /// How the links are bearing up.
@@ -45,7 +48,8 @@ pub(crate) struct Outward {
 /// Sums.
 impl Relay {
     pub fn new(cx: &Context) -> Relay {
-        Relay { sums: Sums::default(), children: Children::new(cx.settings().busy_time()) }
+        let children = Children::new(cx.settings().busy_time());
+        Relay { sums: Sums::default(), children, buffers: Buffers::default() }
     }
 
     pub fn sums(&self) -> &Sums {

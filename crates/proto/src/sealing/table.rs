@@ -48,6 +48,8 @@ pub struct Row {
     pub promised: u64,
     /// Whether training was over as of `round`, and each update that it had accepted was in a stable seal.
     pub drained: bool,
+    /// Whether the close should wait for its buffers.
+    pub has_buffers: bool,
     /// Its step time, commit latency, norm and loss.
     pub sample: Sample,
     /// The shortest round that its link and its processor could keep up with, in microseconds. Zero means
@@ -64,6 +66,7 @@ impl Row {
         follower: &Follower,
         origin: &Origin,
         consensus: &Consensus,
+        has_buffers: bool,
         need: Micros,
     ) -> Row {
         let chain = follower.chain();
@@ -77,6 +80,7 @@ impl Row {
             durable: follower.durable_round().unwrap_or_default(),
             promised: consensus.promised(follower),
             drained: chain.is_over(cx.settings()) && origin.is_drained(),
+            has_buffers,
             sample: Sample { commit_latency_s: origin.commit_latency_s(), ..origin.sample() },
             need: u32::try_from(need).unwrap_or(u32::MAX),
             newest: cx.newest,

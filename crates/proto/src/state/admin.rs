@@ -95,6 +95,8 @@ pub struct AdminState {
     pub closed: bool,
     /// The stations that had not drained by then. Updates that they had accepted may have no verdict.
     pub undrained: Vec<StationId>,
+    /// The final model's buffers, if its trainers have any.
+    pub buffers: Arc<[f32]>,
 }
 
 /// A seal and the metadata as of it: all that a station needs in order to take up the chain there.

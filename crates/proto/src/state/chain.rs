@@ -387,6 +387,7 @@ impl Chain {
                     metadata.admin.closed = true;
                     metadata.admin.undrained.clone_from(undrained);
                 }
+                Amendment::Buffers(mean) => metadata.admin.buffers.clone_from(mean),
                 Amendment::Demote(station) => drop(metadata.demoted.insert(*station)),
                 Amendment::Reinstate(station) => drop(metadata.demoted.remove(station)),
                 Amendment::Quarantine(station) => {

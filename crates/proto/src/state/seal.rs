@@ -1,6 +1,7 @@
 //! A round's final word.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use relaywood_optim::{Step, Stride};
 use serde::{Deserialize, Serialize};
@@ -61,6 +62,8 @@ pub enum Amendment {
         /// Whether the whole model has arrived.
         is_last: bool,
     },
+    /// With the close: the mean of the stations' buffers.
+    Buffers(Arc<[f32]>),
 }
 
 /// What a seal says besides on the coarse stream.

@@ -22,6 +22,13 @@ impl Curve {
         }
     }
 
+    /// Adds a point only if the value is not that of the last one.
+    pub(crate) fn push_change(&mut self, at_s: f32, value: f32) {
+        if self.0.last().is_none_or(|(_, last)| *last != value) {
+            self.push(at_s, value);
+        }
+    }
+
     /// Adds the part of `other` from before this curve began.
     pub(crate) fn prepend(&mut self, other: &Curve) {
         let first_s = self.0.first().map_or(f32::INFINITY, |(at_s, _)| *at_s);

@@ -1,10 +1,11 @@
 //! The training loss and the validation loss, and whether they have parted ways.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Curve, RunSummary};
+use super::{Curve, MAX_SCALAR_NAME, MAX_SCALARS, RunSummary};
 
 /// The validation loss has risen once this many points in a row are over its best by `RISE` of that.
 const PATIENCE: usize = 3;
@@ -17,6 +18,8 @@ pub struct Losses {
     pub training: Curve,
     /// The mean of their latest validation losses. It has a point only where that changed.
     pub validation: Curve,
+    /// The same for each figure that the trainers log.
+    pub scalars: BTreeMap<String, Curve>,
 }
 
 /// The validation loss has risen while the training loss has fallen.
@@ -68,19 +71,35 @@ impl Losses {
         if summary.steps_per_s > 0.0 && summary.loss != 0.0 {
             self.training.push(at_s, summary.loss);
         }
-        let last = self.validation.points().last().map(|(_, loss)| *loss);
-        if let Some(loss) = summary.validation_loss.filter(|loss| Some(*loss) != last) {
-            self.validation.push(at_s, loss);
+        if let Some(loss) = summary.validation_loss {
+            self.validation.push_change(at_s, loss);
         }
+        for (name, value) in &summary.scalars {
+            self.scalar(name).into_iter().for_each(|curve| curve.push_change(at_s, *value));
+        }
+    }
+
+    /// The curve of that name, unless it is new and there is no room for it.
+    fn scalar(&mut self, name: &str) -> Option<&mut Curve> {
+        let has_room = self.scalars.len() < MAX_SCALARS || self.scalars.contains_key(name);
+        has_room.then(|| self.scalars.entry(name.to_owned()).or_default())
     }
 
     pub(crate) fn prepend(&mut self, earlier: &Losses) {
         self.training.prepend(&earlier.training);
         self.validation.prepend(&earlier.validation);
+        for (name, earlier) in &earlier.scalars {
+            self.scalar(name).into_iter().for_each(|curve| curve.prepend(earlier));
+        }
     }
 
     pub(crate) fn is_sane(&self) -> bool {
-        self.training.is_sane() && self.validation.is_sane()
+        let is_sane =
+            |(name, curve): (&String, &Curve)| name.len() <= MAX_SCALAR_NAME && curve.is_sane();
+        self.training.is_sane()
+            && self.validation.is_sane()
+            && self.scalars.len() <= MAX_SCALARS
+            && self.scalars.iter().all(is_sane)
     }
 }
 

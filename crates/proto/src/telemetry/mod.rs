@@ -11,6 +11,7 @@ mod losses;
 mod monitor;
 mod note_store;
 mod notes;
+mod scalars;
 mod status;
 
 use std::collections::VecDeque;
@@ -26,6 +27,8 @@ pub(crate) use self::notes::{AgedNote, Note};
 pub use self::notes::{
     Bottleneck, Condition, Percentiles, Repair, RunSummary, StationMetrics, TelemetryMessage,
 };
+use self::scalars::Logged;
+pub use self::scalars::{MAX_SCALAR_NAME, MAX_SCALARS, Scalars};
 pub use self::status::Status;
 use crate::config::{
     MAX_SUMMARIES, SCARCE_MBIT, TELEMETRY_BURST_SHARE, TELEMETRY_SHARE, TELEMETRY_TRICKLE_SHARE,
@@ -120,6 +123,7 @@ pub(crate) struct Telemetry {
     losses: Losses,
     /// The latest that this station's trainer has reported.
     pub validation_loss: Option<f32>,
+    pub logged: Logged,
     /// Whether the curve reaches back before this station's start, as far as anyone's does.
     has_earlier_curve: bool,
 }
@@ -166,6 +170,9 @@ impl Telemetry {
         metrics.condition =
             self.monitor(cx, follower, tree).own_condition(&metrics, origin.pace(cx, place));
         self.keep_own(cx.now, cx.me, Note::StationMetrics(metrics));
+        if let Some(scalars) = self.logged.take(NOTE_BITS as usize / 8) {
+            self.keep_own(cx.now, cx.me, Note::Scalars(scalars));
+        }
 
         // A new leader has yet to hear from the other branches.
         if place.leads && cx.now - self.leading_since > 2 * period {
@@ -173,7 +180,13 @@ impl Telemetry {
             let stations = chain.roster().iter().map(|(id, _)| {
                 (monitor.condition_of(id), self.metrics(id).map(|(_, metrics)| metrics))
             });
-            self.add_run_summary(cx.now, RunSummary::of(chain.elapsed_ms(), stations));
+            let run_summary = RunSummary::of(chain.elapsed_ms(), stations);
+            let logged = chain
+                .roster()
+                .iter()
+                .filter_map(|(id, _)| Some((chain.roster().is_trusted(id), self.scalars(id)?)));
+            let scalars = scalars::mean(&Vec::from_iter(logged));
+            self.add_run_summary(cx.now, RunSummary { scalars, ..run_summary });
         }
     }
 
@@ -325,6 +338,14 @@ impl Telemetry {
         Some((at, *metrics))
     }
 
+    /// What a station's trainer has last logged.
+    fn scalars(&self, station: StationId) -> Option<&Scalars> {
+        let (_, Note::Scalars(scalars)) = self.note_store.get(station, Kind::Scalars)? else {
+            return None;
+        };
+        Some(scalars)
+    }
+
     /// A station's latest repair, and when it ended.
     fn repair(&self, station: StationId) -> Option<(Micros, &Repair)> {
         let (at, Note::Repair(repair)) = self.note_store.get(station, Kind::Repair)? else {
@@ -394,7 +415,7 @@ impl Telemetry {
             self.run_summaries.back().filter(|_| is_new).map(|(_, latest)| latest.clone());
         let curve = self.has_earlier_curve && subscription.wants_curve && !subscription.has_curve;
         subscription.has_curve |= curve;
-        let curve = curve.then(|| self.losses.clone());
+        let curve = curve.then(|| Box::new(self.losses.clone()));
         let is_news = completed || !notes.is_empty() || run_summary.is_some() || curve.is_some();
         is_news.then_some(TelemetryMessage::Outward { complete, notes, run_summary, curve })
     }

@@ -17,6 +17,7 @@ pub(crate) enum Source {
 pub(crate) enum Kind {
     StationMetrics,
     Repair,
+    Scalars,
 }
 
 struct Kept {
@@ -47,10 +48,10 @@ impl NoteStore {
         source: Source,
         AgedNote { station, age_ms, note }: AgedNote,
     ) {
-        let kind = if matches!(note, Note::StationMetrics(_)) {
-            Kind::StationMetrics
-        } else {
-            Kind::Repair
+        let kind = match note {
+            Note::StationMetrics(_) => Kind::StationMetrics,
+            Note::Repair(_) => Kind::Repair,
+            Note::Scalars(_) => Kind::Scalars,
         };
         let made_at = now - Micros::from(age_ms) * MS;
         if self.get(station, kind).is_some_and(|(held_at, _)| held_at > made_at) {

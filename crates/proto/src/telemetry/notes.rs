@@ -4,7 +4,8 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use super::Losses;
+use super::scalars::are_sane;
+use super::{Losses, Scalars};
 use crate::{MoveReason, StationId};
 
 /// How a station is doing, from best to worst.
@@ -145,6 +146,8 @@ pub struct RunSummary {
     pub staleness: Percentiles,
     /// Of [`StationMetrics::delivery_ms`].
     pub delivery_ms: Percentiles,
+    /// The mean of what the trainers have last logged, under each name.
+    pub scalars: Scalars,
 }
 
 /// Something that a station has said of itself.
@@ -152,6 +155,7 @@ pub struct RunSummary {
 pub enum Note {
     StationMetrics(StationMetrics),
     Repair(Repair),
+    Scalars(Scalars),
 }
 
 /// A note on its way. It carries its age and not a time, because clocks do not agree.
@@ -183,7 +187,7 @@ pub enum TelemetryMessage {
         /// A new run summary.
         run_summary: Option<RunSummary>,
         /// The losses' curves, if they were asked for.
-        curve: Option<Losses>,
+        curve: Option<Box<Losses>>,
     },
 }
 
@@ -195,6 +199,7 @@ impl TelemetryMessage {
                 metrics.loss.is_finite() && metrics.validation_loss.is_none_or(f32::is_finite)
             }
             Note::Repair(_) => true,
+            Note::Scalars(scalars) => are_sane(scalars),
         };
         match self {
             TelemetryMessage::Inward { notes, .. } => notes.iter().all(sane),
@@ -202,7 +207,8 @@ impl TelemetryMessage {
                 notes.iter().all(sane)
                     && run_summary.iter().all(|b| b.loss.is_finite() && b.steps_per_s.is_finite())
                     && run_summary.iter().filter_map(|b| b.validation_loss).all(f32::is_finite)
-                    && curve.as_ref().is_none_or(Losses::is_sane)
+                    && run_summary.iter().all(|b| are_sane(&b.scalars))
+                    && curve.as_deref().is_none_or(Losses::is_sane)
             }
         }
     }
@@ -237,11 +243,12 @@ impl RunSummary {
             steps_per_s: training.iter().map(|metrics| 1e3 / metrics.step_ms as f32).sum(),
             staleness: percentiles(training.iter().map(|metrics| metrics.staleness).collect()),
             delivery_ms: percentiles(training.iter().map(|metrics| metrics.delivery_ms).collect()),
+            scalars: Scalars::new(),
         }
     }
 }
 
-fn trimmed_mean(mut values: Vec<f64>) -> Option<f32> {
+pub(super) fn trimmed_mean(mut values: Vec<f64>) -> Option<f32> {
     values.sort_by(f64::total_cmp);
     let outer = (values.len() / 10).max(usize::from(values.len() > 2));
     let middle = &values[outer..values.len() - outer];

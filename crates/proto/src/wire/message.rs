@@ -10,8 +10,8 @@ use strum::EnumDiscriminants;
 use crate::config::{MAX_DEPTH, MAX_REPORTED};
 use crate::council::CouncilMessage;
 use crate::{
-    Entry, FragmentId, Layout, Metadata, Micros, Packed, Rejection, Round, RoundParams, Row,
-    Schedule, Seal, SealedMetadata, StationId, TelemetryMessage, WorkReport,
+    BufferMean, Entry, FragmentId, Layout, Metadata, Micros, Packed, Rejection, Round, RoundParams,
+    Row, Schedule, Seal, SealedMetadata, StationId, TelemetryMessage, WorkReport,
 };
 
 /// Clock readings and rounds stay below this, so that no sum of a few of them overflows.
@@ -128,6 +128,8 @@ pub enum Message {
         /// The state, as little-endian floats. There is none if the sender lacks it too, or is busy.
         tensors: Vec<Bytes>,
     },
+    /// From a child, once training is over: the mean of its branch's buffers.
+    Buffers(BufferMean),
 }
 
 /// A round, a manifest and one summed vector.

@@ -50,6 +50,9 @@ impl Tensor {
 pub struct Architecture {
     /// The trained tensors, in the order in which they make up the flat list of parameters.
     pub tensors: Vec<Tensor>,
+    /// The buffers of which the final model gets the stations' mean, in the order of their flat list.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub buffers: Vec<Tensor>,
     /// The optimizer's settings, and checksums of the frozen tensors.
     pub notes: BTreeMap<String, String>,
     /// The rate, if the file gave one.
@@ -132,6 +135,15 @@ impl Architecture {
                 [self, station].map(|a| a.notes.get(key).map_or("absent", String::as_str));
             if run != here {
                 differences.push(format!("{key} is {run} in the run, but {here} here"));
+            }
+        }
+        // A station that has no buffers, such as one of plain arrays, has no part in their mean.
+        if !self.buffers.is_empty() && !station.buffers.is_empty() {
+            for (one, other, place) in [(self, station, "in the run"), (station, self, "here")] {
+                let odd = one.buffers.iter().filter(|buffer| !other.buffers.contains(buffer));
+                differences.extend(
+                    odd.map(|b| format!("buffer {} {:?} is only {place}", b.name, b.shape)),
+                );
             }
         }
         differences.extend(self.schedule_difference(station));

@@ -175,13 +175,13 @@ impl Folder {
         fragments.all(|id| disk::exists(&self.state(), File::Fragment(id)))
     }
 
-    /// Writes `weights` as safetensors. Beside them go the buffers that this station's trainer has
-    /// saved, and the first weights' other tensors.
-    fn write_model(&self, weights: &[f32], to: &Path) -> Result<()> {
+    /// Writes `weights` as safetensors. Beside them go the run's `buffers` once it has closed, or else those
+    /// that this station's trainer has saved, and the first weights' other tensors.
+    fn write_model(&self, weights: &[f32], buffers: &[f32], to: &Path) -> Result<()> {
         let mut rest =
             vec![self.path.join("buffers.safetensors"), Invitation::weights_in(&self.path)];
         rest.retain(|path| path.exists());
-        self.architecture().write(weights, &rest, to)
+        self.architecture().write(weights, buffers, &rest, to)
     }
 
     /// For a station whose run has closed, and whose model is whole: writes `model.safetensors`,
@@ -192,7 +192,8 @@ impl Folder {
         is_interrupted: impl Fn() -> bool,
     ) -> Result<PathBuf> {
         let path = self.path.join("model.safetensors");
-        self.write_model(&station.sealed_model()?.ok_or(Error::NoModel)?.1, &path)?;
+        let buffers = station.inspect(|node| node.chain().metadata().admin.buffers.clone())?;
+        self.write_model(&station.sealed_model()?.ok_or(Error::NoModel)?.1, &buffers, &path)?;
         let began = Instant::now();
         while !is_interrupted() && began.elapsed() < LONGEST_LINGER {
             if began.elapsed() > SHORTEST_LINGER && station.status()?.node.children == 0 {
@@ -246,7 +247,7 @@ impl Folder {
             exported.whole_until = exported.whole_until.min(current_until);
             exported.is_final &= relaywood_proto::Digest::of_params(&params) == mark.state;
         }
-        self.write_model(&weights, to).map(|()| exported)
+        self.write_model(&weights, &chain.metadata().admin.buffers, to).map(|()| exported)
     }
 }
 

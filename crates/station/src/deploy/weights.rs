@@ -70,20 +70,33 @@ impl Architecture {
         Ok(weights)
     }
 
-    /// Writes `weights` as f32 safetensors. So that `load_state_dict` finds every key, any other
-    /// tensor in the files of `rest` is copied in, from the first of them that has it.
-    pub fn write(&self, weights: &[f32], rest: &[PathBuf], path: &Path) -> Result<()> {
-        self.write_with(weights, rest, path, None)
+    /// Writes `weights` as f32 safetensors, and `buffers` if they are all there. So that `load_state_dict`
+    /// finds every key, any other tensor in the files of `rest` is copied in, from the first that has it.
+    pub fn write(
+        &self,
+        weights: &[f32],
+        buffers: &[f32],
+        rest: &[PathBuf],
+        path: &Path,
+    ) -> Result<()> {
+        self.write_with(weights, buffers, rest, path, None)
     }
 
     /// The same, with this description in the file, so that a run can be founded on it.
     pub fn write_start(&self, weights: &[f32], rest: &[PathBuf], path: &Path) -> Result<()> {
-        self.write_with(weights, rest, path, Some([("relaywood".into(), self.describe())].into()))
+        self.write_with(
+            weights,
+            &[],
+            rest,
+            path,
+            Some([("relaywood".into(), self.describe())].into()),
+        )
     }
 
     fn write_with(
         &self,
         weights: &[f32],
+        buffers: &[f32],
         rest: &[PathBuf],
         path: &Path,
         metadata: Option<HashMap<String, String>>,
@@ -93,13 +106,19 @@ impl Architecture {
         }
         let read = |rest: &PathBuf| fs::read(rest).map_err(Error::disk("read", rest));
         let files = rest.iter().map(read).collect::<Result<Vec<_>>>()?;
-        let (mut tensors, mut start) = (BTreeMap::new(), 0);
-        for tensor in &self.tensors {
-            let data = bytemuck::cast_slice(&weights[start..][..tensor.parameters()]);
-            for name in tensor.aliases.iter().chain([&tensor.name]) {
-                tensors.insert(name.clone(), Stored(Dtype::F32, tensor.shape.clone(), data));
+        let mut tensors = BTreeMap::new();
+        for (list, mut values) in [(&self.tensors, weights), (&self.buffers, buffers)] {
+            if values.len() != list.iter().map(Tensor::parameters).sum::<usize>() {
+                continue;
             }
-            start += tensor.parameters();
+            for tensor in list {
+                let (own, others) = values.split_at(tensor.parameters());
+                for name in tensor.aliases.iter().chain([&tensor.name]) {
+                    let data = bytemuck::cast_slice(own);
+                    tensors.insert(name.clone(), Stored(Dtype::F32, tensor.shape.clone(), data));
+                }
+                values = others;
+            }
         }
         for (rest, bytes) in rest.iter().zip(&files) {
             for (name, view) in parse(rest, bytes)?.tensors() {
@@ -156,8 +175,8 @@ mod tests {
         let (frozen, trained) = (Tensor::new("frozen", &[1]), Tensor::new("trained", &[1, 2]));
         let architecture = |tensors| Architecture { tensors, ..Architecture::default() };
         let whole = architecture(vec![frozen, trained.clone()]);
-        whole.write(&[1.0, 2.0, 3.0], &[], &start).unwrap();
-        architecture(vec![trained]).write(&[4.0, 5.0], &[start], &export).unwrap();
+        whole.write(&[1.0, 2.0, 3.0], &[], &[], &start).unwrap();
+        architecture(vec![trained]).write(&[4.0, 5.0], &[], &[start], &export).unwrap();
         assert_eq!(Architecture::load(&export).unwrap(), (whole, vec![1.0, 4.0, 5.0]));
     }
 }

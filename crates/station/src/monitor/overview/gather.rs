@@ -56,6 +56,11 @@ impl Sources {
             updates: Verdicts::in_metadata(chain.metadata()),
             curve: losses.training.points().to_vec(),
             validation_curve: losses.validation.points().to_vec(),
+            logged_curves: losses
+                .scalars
+                .iter()
+                .map(|(name, curve)| (name.clone(), curve.points().to_vec()))
+                .collect(),
             recent,
             stations,
             repairs: group_by_cause(now, repairs.collect()),

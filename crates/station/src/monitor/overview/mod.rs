@@ -2,6 +2,8 @@
 
 mod gather;
 
+use std::collections::BTreeMap;
+
 use relaywood_proto::{Condition, Round, StationId};
 use serde::{Deserialize, Serialize};
 
@@ -46,6 +48,9 @@ pub struct Overview {
     pub curve: Vec<(f32, f32)>,
     /// The same for the validation loss, if any trainer reports one.
     pub validation_curve: Vec<(f32, f32)>,
+    /// The same for each figure that the trainers log.
+    #[serde(default)]
+    pub logged_curves: BTreeMap<String, Vec<(f32, f32)>>,
     /// The leader's last few minutes of run summaries, oldest first.
     pub recent: Vec<Summary>,
     /// Every station on the roster.

@@ -13,6 +13,7 @@ const PATIENCE = 10;
 
 const part = (id) => document.getElementById(id);
 const milliseconds = (ms) => duration(ms / 1000);
+const short = (value) => `${+value.toPrecision(3)}`;
 const some = (ids) => ids.slice(0, 2).join(", ") + (ids.length > 2 ? ` +${ids.length - 2}` : "");
 const lossOf = (source) => (source?.loss ? source.loss.toPrecision(3) : null);
 const labelled = (condition, text) => html("span", {}, icon(mark(condition, 0, 0, 5.5)), text);
@@ -41,7 +42,6 @@ function showTiles({ stations, updates, recent, curve, staleness_bound }) {
 }
 
 function showCharts({ curve, validation_curve, recent, elapsed_s, staleness_bound }) {
-  const short = (value) => `${+value.toPrecision(3)}`;
   const loss = { name: curve.length && short(curve.at(-1)[1]), kind: "median", points: curve };
   const validation = { name: validation_curve.length && `val ${short(validation_curve.at(-1)[1])}`, kind: "worst", points: validation_curve };
   drawChart(part("loss"), [loss, validation], [0, Math.max(10, elapsed_s)], linear, short);
@@ -57,6 +57,16 @@ function showCharts({ curve, validation_curve, recent, elapsed_s, staleness_boun
   const ages = lines("staleness").concat(staleness_bound ? [bound] : []);
   drawChart(part("staleness"), ages, span, logarithmic, count);
   drawChart(part("delivery"), lines("delivery_ms"), span, logarithmic, milliseconds);
+}
+
+function showLogged({ logged_curves, elapsed_s }) {
+  const curves = Object.entries(logged_curves).map(([name, points]) => [name, points, svg("svg", {})]);
+  const card = ([name, , chart]) => html("section", {}, html("h2", {}, `${name} `, html("small", {}, "whole run")), chart);
+  part("logged").replaceChildren(...curves.map(card));
+  for (const [, points, chart] of curves) {
+    const line = { name: points.length && short(points.at(-1)[1]), kind: "median", points };
+    drawChart(chart, [line], [0, Math.max(10, elapsed_s)], linear, short);
+  }
 }
 
 function showEvents({ repairs, refusals }) {
@@ -145,7 +155,7 @@ function show(overview) {
   const trouble = overview.diverging ?? overview.overfitting;
   const warning = trouble ? `Warning: ${trouble}.` : "";
   part("banner").textContent = ailment ? `Station ${station} is not well: ${ailment}.` : warning;
-  [showTiles, showTree, showCharts, showEvents, showStations].forEach((draw) => draw(overview));
+  [showTiles, showTree, showLogged, showCharts, showEvents, showStations].forEach((draw) => draw(overview));
 }
 
 async function refresh() {

@@ -115,11 +115,17 @@ def test_a_run_goes_on_after_a_kill_an_error_and_ctrl_c(command, tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("example", "steps", "most"), [("gpt", 60, 4.0), ("least_squares", 300, 0.3)]
+    ("example", "steps", "most"),
+    [
+        ("gpt", 60, 4.0),
+        ("least_squares", 300, 0.3),
+        ("with_transformers", 60, 4.0),
+        ("with_lightning", 600, 0.2),
+    ],
 )
 def test_an_example_learns(command, tmp_path, example, steps, most):
-    """Before training, the GPT's last figure would be 5.5, and the regression's 1."""
+    """Before training, a GPT's last figure would be 5.5, the regression's 1 and the digits' 0.9."""
     script = ROOT / f"examples/{example}.py"
     said, status = outcome(launch(command, tmp_path, "--stations=2", f"--steps={steps}", script))
     assert status == 0, said
-    assert float(re.search(r"(?:held-out loss|off by) (\S+)", said)[1]) < most
+    assert float(re.search(r"(?:held-out loss|off by|error rate) (\S+)", said)[1]) < most

@@ -1,5 +1,6 @@
 """Runs whose stations are real, on loopback and on disk."""
 
+import os
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
@@ -11,8 +12,23 @@ import torch
 import relaywood
 
 ROOT = Path(__file__).parents[2]
+#: Under `pytest -n auto`, each worker and the processes that it starts have so many cores to themselves.
+WORKER_CORES = 4
 
 torch.set_num_threads(1)
+
+
+def pytest_xdist_auto_num_workers():
+    return max(1, len(os.sched_getaffinity(0)) // WORKER_CORES)
+
+
+def pytest_configure(config):
+    if worker := getattr(config, "workerinput", None):
+        cores, count = sorted(os.sched_getaffinity(0)), worker["workercount"]
+        share = len(cores) // count
+        os.sched_setaffinity(
+            0, cores[int(worker["workerid"][2:]) % count * share :][:share] or cores
+        )
 
 
 @pytest.fixture(scope="session")

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use rand::Rng;
 use relaywood_proto::{
-    Event, Flush, Halt, Link, Message, Micros, Node, NodeConfig, Output, StationId, Ticket, Write,
+    Event, Flush, Link, Message, Micros, Node, NodeConfig, Output, StationId, Ticket, Write,
 };
 
 use crate::agenda::Action;
@@ -256,7 +256,7 @@ impl World {
             Output::Write(ticket, write) => self.write(me, ticket, write),
             Output::Flush(flush) => self.flush(me, flush),
             Output::Event(event) => {
-                if let Event::Halted(Halt::Corrupt(_)) = event {
+                if matches!(event, Event::Halted(cause) if cause.restarts()) {
                     self.restart(me);
                 }
                 self.witness(me, Happening::Event(&event))

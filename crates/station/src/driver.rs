@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use relaywood_proto::{
-    Corruption, Event, File, Halt, MS, Micros, Node, Output, SECOND, StationId, Ticket, Write,
+    Event, File, Halt, MS, Micros, Node, Output, SECOND, StationId, Ticket, Write,
 };
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
@@ -39,8 +39,8 @@ pub struct Driver {
     disk_events: mpsc::UnboundedReceiver<DiskEvent>,
     recorder: Recorder,
     logger: Logger,
-    /// What the node has found corrupt, until it has been restarted.
-    corrupt: Option<Corruption>,
+    /// Why the node must be restarted, until it has been.
+    restart_for: Option<Halt>,
     flips: RecentFlips,
     /// Events and writes that wait until the record has been written.
     events: Vec<Event>,
@@ -83,7 +83,7 @@ impl Driver {
             disk,
             network: Network::new(endpoint, me, config.tap.take()),
             logger: Logger::default(),
-            corrupt: None,
+            restart_for: None,
             flips: RecentFlips::default(),
             config,
             me,
@@ -118,8 +118,8 @@ impl Driver {
                 () = shared.wake.notified() => {}
             }
             let mut due = self.turn(from_disk, &mut batch);
-            if let Some(part) = self.corrupt.take() {
-                self.restart(part)?;
+            if let Some(cause) = self.restart_for.take() {
+                self.restart(cause)?;
                 due = shared.now();
             }
             let due = Instant::from_std(shared.started + Duration::from_micros(due as u64));
@@ -182,9 +182,9 @@ impl Driver {
         due
     }
 
-    /// Replaces a node whose memory is corrupt by a new one from the disk. To the others the station has
+    /// Replaces a node that cannot go on by a new one from the disk. To the others the station has
     /// crashed and come back, and its trainer loses only the work that was not in an update yet.
-    fn restart(&mut self, part: Corruption) -> Result<()> {
+    fn restart(&mut self, cause: Halt) -> Result<()> {
         let (shared, mut state) = (self.shared.clone(), self.disk.reopen()?);
         self.recorder.stop().ok();
         let layout = self.config.genesis.settings.layout.clone();
@@ -192,7 +192,9 @@ impl Driver {
             *work.lock() = Work::new(&layout, id);
         }
         let mut node = restore_node(&mut self.config, self.me, &mut state, shared.now())?;
-        self.flips.note(shared.now(), part).unwrap_or_else(|cause| node.halt(cause));
+        if let Halt::Corrupt(part) = cause {
+            self.flips.note(shared.now(), part).unwrap_or_else(|cause| node.halt(cause));
+        }
         (self.recorder, self.disk, self.disk_events) =
             start_writers(&self.config, self.me, &node, state)?;
         (self.writes, self.unsynced, self.troubles) = Default::default();
@@ -233,8 +235,10 @@ impl Driver {
                     }
                 }
                 Output::Event(event) => {
-                    if let Event::Halted(Halt::Corrupt(part)) = event {
-                        self.corrupt = Some(part);
+                    if let Event::Halted(cause) = event
+                        && cause.restarts()
+                    {
+                        self.restart_for = Some(cause);
                     }
                     self.recorder.add(&event);
                     self.events.push(event);
@@ -329,7 +333,7 @@ fn publish(shared: &Shared, event: &Event) {
         }
         Event::Settled { id, outcome } => Receipt::Settled { id, outcome },
         Event::Halted(Halt::Corrupt(_)) => return activity.corruptions += 1,
-        Event::Halted(cause) => return shared.halted.set(cause).unwrap_or(()),
+        Event::Halted(cause) if !cause.restarts() => return shared.halted.set(cause).unwrap_or(()),
         Event::Rejected { .. } => return activity.rejected += 1,
         Event::Applied { .. } => {
             return (activity.turned_away, activity.unreachable) = (None, None);

@@ -122,15 +122,8 @@ impl Checkpoints {
         }
     }
 
-    pub fn advance(
-        &mut self,
-        now: Micros,
-        chain: &Chain,
-        replica: &Replica,
-        log: &SealLog,
-        effects: &mut Effects,
-    ) {
-        self.copy_due(now, chain, replica, effects);
+    /// Writes the copies whose seals the log has.
+    pub fn write_logged(&mut self, log: &SealLog, effects: &mut Effects) {
         for (file, round, records) in self.held.extract_if(.., |held| !log.is_unsynced(held.1)) {
             self.in_flight.insert(effects.replace(file, records), (file, round));
         }
@@ -141,7 +134,14 @@ impl Checkpoints {
         !self.held.is_empty()
     }
 
-    fn copy_due(&mut self, now: Micros, chain: &Chain, replica: &Replica, effects: &mut Effects) {
+    /// Copies the files that are due.
+    pub fn copy_due(
+        &mut self,
+        now: Micros,
+        chain: &Chain,
+        replica: &Replica,
+        effects: &mut Effects,
+    ) {
         if now < self.next_at {
             return;
         }

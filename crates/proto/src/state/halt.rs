@@ -5,7 +5,7 @@
 //! others it has crashed. Its process stays up to say why. Nothing about a halt is saved: a restart
 //! finds the same cause again, unless the remedy has been applied.
 //!
-//! There is one exception. Corrupt memory is mended by a restart, so the process around the node does
+//! The exceptions are those that [a restart mends](Halt::restarts), so the process around the node does
 //! that by itself: it starts a new node from the disk, which catches up from the others.
 
 use serde::{Deserialize, Serialize};
@@ -77,6 +77,12 @@ pub enum Halt {
     /// The run's version is not one of this build's.
     #[error("{0}. Nothing has been erased")]
     WrongBuild(WrongBuild),
+    /// A catch-up has lost its source, and the disk holds a whole model that the run may need.
+    #[error(
+        "no station hands over the rest of the newer model. This one restarts from the last whole model \
+         on its disk, from which the run can go on"
+    )]
+    Stranded,
 }
 
 /// What a station has found corrupt in itself.
@@ -103,6 +109,11 @@ pub enum Corruption {
 }
 
 impl Halt {
+    /// Whether the process should start a new node from the disk at once.
+    pub fn restarts(&self) -> bool {
+        matches!(self, Halt::Corrupt(_) | Halt::Stranded)
+    }
+
     /// The cause in a word or two, for a metric's label.
     pub fn name(&self) -> &'static str {
         match self {
@@ -113,6 +124,7 @@ impl Halt {
             Halt::Corrupt(_) => "corrupt",
             Halt::FaultyMachine(_) => "faulty_machine",
             Halt::WrongBuild(_) => "wrong_build",
+            Halt::Stranded => "stranded",
         }
     }
 }

@@ -9,7 +9,7 @@ use crate::state::checkpoint::{self, Checkpoints};
 use crate::state::replay::Proposal;
 use crate::state::replica::{Fragment, Replica};
 use crate::state::seal_log::SealLog;
-use crate::{Chain, Event, File, Halt, Layout, Micros, Round, Ticket};
+use crate::{Chain, Event, File, Halt, Layout, Micros, Round, StationId, Ticket};
 
 /// The checkpoints that a start finds.
 pub(crate) struct Saved {
@@ -45,6 +45,8 @@ pub(super) struct Storage {
     seal_log: SealLog,
     /// The writes that erase an old history's logs. The new metadata must not reach the disk first.
     erasing: Vec<Ticket>,
+    /// Whether the log lacks seals that no checkpoints have been hurried for yet.
+    has_gap: bool,
 }
 
 impl Storage {
@@ -57,7 +59,7 @@ impl Storage {
         let saved: Vec<_> =
             fragments.iter().map(|fragment| Some(fragment.as_ref()?.round)).collect();
         let checkpoints = Checkpoints::new(cx.now, chain, &saved, cx.rng.random());
-        Storage { checkpoints, seal_log, erasing: Vec::new() }
+        Storage { checkpoints, seal_log, erasing: Vec::new(), has_gap: false }
     }
 
     /// The newest round that the checkpoints cover.
@@ -72,6 +74,14 @@ impl Storage {
         self.seal_log.durable_round(self.checkpointed(layout)).filter(is_whole)
     }
 
+    /// Whether a relay's disk holds a whole model that is as new as any stable one, and its memory holds
+    /// none. The newer seals may yet be lost with their only model, so the disk is left as it is.
+    pub fn holds_fallback(&self, me: StationId, chain: &Chain, replica: &Replica) -> bool {
+        !replica.is_whole(chain)
+            && chain.roster().may_relay(me)
+            && self.durable_round(chain.layout()) >= Some(chain.stable())
+    }
+
     /// Has the checkpoints cover `round` as soon as they can.
     pub fn hurry(&mut self, now: Micros, round: Round, layout: &Layout) {
         self.checkpoints.hurry(now, round, layout);
@@ -80,6 +90,11 @@ impl Storage {
     /// Starts to log, once the seals in the log have been replayed.
     pub fn resume(&mut self, whole_at: Option<Round>) {
         self.seal_log.resume(whole_at);
+    }
+
+    /// Notes that the model has moved without the log: a fragment was fetched, or this is no relay.
+    pub fn note_gap(&mut self) {
+        self.has_gap = true;
     }
 
     pub fn log(&mut self, sealed: &Proposal) {
@@ -106,6 +121,13 @@ impl Storage {
         if checkpointed.is_none() && chain.roster().may_relay(cx.me) {
             self.hurry(cx.now, Round(0), chain.layout());
         }
+        // After a gap in the log, the disk holds no whole model from its first new checkpoint until its last.
+        if !chain.roster().may_relay(cx.me) {
+            self.note_gap();
+        } else if self.has_gap && replica.is_whole(chain) {
+            self.has_gap = false;
+            self.hurry(cx.now, chain.round(), chain.layout());
+        }
         // Changes are short to log, and to fetch again.
         let is_logged = checkpointed.is_some_and(|round| self.seal_log.joins(round));
         let may_rest = cx.settings().is_coarse() && (is_logged || !chain.roster().may_relay(cx.me));
@@ -113,7 +135,10 @@ impl Storage {
         let rest = (layout.parameters / layout.fragments as usize / SAVED_PER_US) as Micros;
         self.checkpoints.rest = if may_rest { rest } else { 0 };
         if self.erasing.is_empty() {
-            self.checkpoints.advance(cx.now, chain, replica, &self.seal_log, &mut cx.effects);
+            if !self.holds_fallback(cx.me, chain, replica) {
+                self.checkpoints.copy_due(cx.now, chain, replica, &mut cx.effects);
+            }
+            self.checkpoints.write_logged(&self.seal_log, &mut cx.effects);
         }
         let prompt = prompt || self.checkpoints.awaits_log();
         self.seal_log.advance(cx.now, prompt, checkpointed, &mut cx.effects);

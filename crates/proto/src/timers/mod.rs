@@ -78,6 +78,8 @@ pub(crate) const BARE_MAJORITY_WAIT: Micros = 5 * SECOND;
 pub(crate) const CLAIM_PATIENCE: Micros = 20 * SECOND;
 /// How long a station keeps abandoned seals while the history that replaced them is not stable.
 pub(crate) const SPLIT_PATIENCE: Micros = 5 * SECOND;
+/// How long an orphan waits for the rest of a model, before it goes back to the whole one on its disk.
+pub(crate) const STRANDED_AFTER: Micros = 10 * SECOND;
 /// How long a member may be away before it is replaced, and any other trusted station before it ceases to
 /// count. Most restarts take less.
 pub(crate) const MEMBER_TIMEOUT: Micros = 25 * SECOND;

@@ -1,9 +1,9 @@
 //! No fault makes one honest station take another for a liar, or halt for good.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use relaywood_proto::{Event, Halt, Node, Rejection, Seal, StationId};
+use relaywood_proto::{Event, Halt, Node, Rejection, Round, Seal, StationId};
 
 use super::{Checked, Checker, require};
 use crate::{Happening, Phase, Record, Scenario};
@@ -15,6 +15,8 @@ pub struct Honest {
     reclassified: Vec<StationId>,
     /// Each station's newest seal.
     heads: BTreeMap<StationId, Arc<Seal>>,
+    /// The stations that have no whole model in memory. One may restart, if its disk has the stable one.
+    unwhole: BTreeSet<StationId>,
 }
 
 impl Honest {
@@ -23,6 +25,7 @@ impl Honest {
         Honest {
             reclassified: changes.map(|(_, station)| *station).collect(),
             heads: BTreeMap::new(),
+            unwhole: BTreeSet::new(),
         }
     }
 
@@ -51,12 +54,23 @@ impl Checker for Honest {
         }
         if let Happening::Event(Event::Halted(cause)) = what {
             let is_flip = matches!(cause, Halt::Corrupt(_));
-            require!(is_flip || record.is_liar(station), "station {station} halted: {cause}");
+            let saved = record.branches.stored.get(&station).map_or(Round(0), |seal| seal.round);
+            let falls_back = *cause == Halt::Stranded
+                && self.unwhole.contains(&station)
+                && saved >= self.heads.get(&station).map_or(Round(0), |head| head.stable);
+            require!(
+                is_flip || falls_back || record.is_liar(station),
+                "station {station} halted: {cause}"
+            );
         }
         Ok(())
     }
 
-    fn inspect(&mut self, _: &Record, station: StationId, node: &Node) -> Checked {
+    fn inspect(&mut self, record: &Record, station: StationId, node: &Node) -> Checked {
+        match record.layout.fragment_ids().all(|id| node.params(id).is_some()) {
+            true => self.unwhole.remove(&station),
+            false => self.unwhole.insert(station),
+        };
         self.heads.extend(node.chain().head().map(|head| (station, head.clone())));
         Ok(())
     }

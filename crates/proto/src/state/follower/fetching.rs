@@ -64,6 +64,7 @@ impl Follower {
         cx.effects.require(self.replica.replaced(id).map_or(Ok(()), Fragment::verify));
         self.replica.check_snapshot(id, &state, self.epoch())?;
         self.set_fragment(id, state);
+        self.storage.note_gap();
         self.progress_at = cx.now;
         Ok(())
     }

@@ -281,9 +281,13 @@ impl Follower {
     }
 
     /// Whoever dials a station that may not relay has an old roster, and may know of no relay that is
-    /// left. The operator's signature proves our metadata, though we are no longer trusted.
+    /// left. The operator's signature proves our metadata, though we are no longer trusted. Without the model it
+    /// would only cost that station its own.
     pub fn correct_roster(&self, cx: &mut Context, link: Link) {
-        if !self.chain.roster().may_relay(cx.me) && self.chain.metadata().admin.commands() > 0 {
+        if !self.chain.roster().may_relay(cx.me)
+            && self.chain.metadata().admin.commands() > 0
+            && self.is_whole()
+        {
             self.send_metadata(cx, link);
         }
     }

@@ -18,7 +18,7 @@ use crate::state::flips::flipped_params;
 use crate::state::replay::{Failure, Proposal, Replay, Replayed, Route};
 use crate::state::replica::{Fragment, Replica, Sealed};
 use crate::state::storage::{Saved, Storage};
-use crate::timers::SPLIT_PATIENCE;
+use crate::timers::{SPLIT_PATIENCE, STRANDED_AFTER};
 use crate::{
     Amendment, Chain, Corruption, Digest, Entry, Event, Flip, FragmentId, Genesis, Halt, Link,
     Mark, Message, Micros, Packed, Rejection, Remainder, Round, SECOND, Seal, StationId, Ticket,
@@ -390,6 +390,10 @@ impl Follower {
                 divergence.ask_at = cx.now + SECOND;
                 cx.effects.send(Link::Out(parent), Message::WantMetadata);
             }
+        }
+        let is_stuck = place.parent.is_none() && cx.now - self.progress_at > STRANDED_AFTER;
+        if is_stuck && self.storage.holds_fallback(cx.me, &self.chain, &self.replica) {
+            cx.effects.halt(Halt::Stranded);
         }
         // Seals leave the council through its children, so those keep them from the first moment.
         let seats = &self.chain.metadata().council;

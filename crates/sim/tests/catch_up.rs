@@ -1,0 +1,78 @@
+//! A catch-up must not cost the run its last whole model.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use relaywood_proto::{MS, Micros, SECOND, StationId};
+use relaywood_sim::{Fault, Happening, Harm, Loss, Scenario, Target, World};
+
+const COUNCIL: std::ops::Range<u32> = 0..3;
+const OUTSIDE: std::ops::Range<u32> = 3..5;
+
+fn strike(world: &mut World, ids: std::ops::Range<u32>, span: Micros, harm: Harm) {
+    let target = Target::Stations(ids.map(StationId).collect());
+    world.inject(Fault { at: world.now(), span, target, harm }).unwrap();
+}
+
+fn run_until(world: &mut World, holds: impl Fn(&World) -> bool) {
+    while !holds(world) {
+        assert!(world.now() < 60 * SECOND, "it never came to pass");
+        world.run_until(world.now() + MS).unwrap();
+    }
+}
+
+fn count_whole(world: &World) -> usize {
+    OUTSIDE.filter(|id| world.node(StationId(*id)).unwrap().status().whole).count()
+}
+
+/// Both stations outside the council have been away, so nothing is stable beyond what they hold. They have
+/// just taken the council's metadata, and not its model.
+fn catching_up() -> World {
+    let mut scenario = Scenario { calm_at: 70 * SECOND, reckless: true, ..Scenario::quiet(5, 1) };
+    scenario.set_model(3000, 3);
+    (scenario.settings.council_size, scenario.settings.round_ms) = (Some(3), Some(60));
+    scenario.as_bytes = false;
+    let mut world = World::new(scenario);
+    world.run_until(8 * SECOND).unwrap();
+    strike(&mut world, OUTSIDE, 15 * SECOND, Harm::Partition { inward: true, outward: true });
+    world.run_until(23 * SECOND - MS).unwrap();
+    strike(&mut world, OUTSIDE, 8 * SECOND, Harm::SlowLink(0.1));
+    run_until(&mut world, |world| count_whole(world) == 0);
+    world
+}
+
+#[test]
+fn stations_go_back_to_their_whole_model_if_the_councils_disks_are_lost_while_they_catch_up() {
+    for crash_too in [false, true] {
+        let mut world = catching_up();
+        let last = world.record().seals.last().unwrap().seal.stable;
+        strike(&mut world, COUNCIL, SECOND, Harm::Crash { loss: Loss::Everything, silent: false });
+        if crash_too {
+            world.run_until(world.now() + 9 * SECOND).unwrap();
+            strike(
+                &mut world,
+                OUTSIDE,
+                SECOND,
+                Harm::Crash { loss: Loss::Unsynced, silent: false },
+            );
+        }
+        world.run_until(world.now() + 40 * SECOND).unwrap();
+        let stable = world.record().seals.last().unwrap().seal.stable;
+        assert!(stable > last + 50, "{crash_too}: {stable} after {last}");
+    }
+}
+
+#[test]
+fn a_model_that_has_been_fetched_is_whole_on_the_disk_at_once() {
+    let mut world = catching_up();
+    let (jumped_to, saved) = (world.record().round(), Rc::new(Cell::new(false)));
+    let sink = saved.clone();
+    world.watch(move |_, station, what| {
+        if let (StationId(3), Happening::Stored(seal)) = (station, what) {
+            sink.set(seal.is_some_and(|seal| seal.round.0 + 50 > jumped_to.0));
+        }
+    });
+    run_until(&mut world, |world| world.node(StationId(3)).unwrap().status().whole);
+    world.run_until(world.now() + 200 * MS).unwrap();
+    assert!(saved.get());
+}

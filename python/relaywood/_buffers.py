@@ -52,13 +52,14 @@ class Buffers:
         parts = [buffer.reshape(-1).float() for buffer in self._statistics()]
         return torch.cat([part.to(parts[0].device) for part in parts] or [torch.empty(0)]).cpu()
 
-    def set_flat(self, values: Tensor | Sequence[float]) -> None:
+    def set_flat(self, values: Tensor | Sequence[float]) -> bool:
         """Reverses `flat`, if it is given as many values."""
         buffers = self._statistics()
-        if len(values) == sum(sizes := [buffer.numel() for buffer in buffers]):
+        if fits := len(values) == sum(sizes := [buffer.numel() for buffer in buffers]):
             parts = torch.as_tensor(values, dtype=torch.float32).split_with_sizes(sizes)
             for buffer, part in zip(buffers, parts, strict=True):
                 buffer.copy_(part.view(buffer.shape))
+        return fits
 
     def save(self, path: Path) -> None:
         if buffers := dict(self.all()):
@@ -66,28 +67,20 @@ class Buffers:
 
     def load(self, path: Path, *, is_founders: bool = False) -> None:
         """Takes up those in a file, if it is there."""
+        moved, ours = self.moved(path), dict(self.all())
+        for name, saved in moved.items():
+            ours[name].copy_(saved)
+        if is_founders and (names := ", ".join(n for n in moved if not self._is_of_norm(n))):
+            log.warning("these buffers now hold the founder's values, as under DDP: %s", names)
+
+    def moved(self, path: Path) -> dict[str, Tensor]:
+        """What a file holds for each buffer that has other values now."""
         if not self._names or not path.exists():
-            return
-        if (replaced := self._replace(self._differences(path))) and is_founders:
-            log.warning("these buffers now hold the founder's values, as under DDP: %s", replaced)
-
-    def _replace(self, differences: list[tuple[str, Tensor, Tensor]]) -> str:
-        for _, buffer, saved in differences:
-            buffer.copy_(saved)
-        return ", ".join(name for name, *_ in differences if not self._is_of_norm(name))
-
-    def moved_tables(self, founders: Path) -> list[str]:
-        """The buffers that are not averaged, and that are no longer as they are in this file."""
-        differences = self._differences(founders) if self._names and founders.exists() else []
-        return [name for name, *_ in differences if name not in self.statistics]
-
-    def _differences(self, path: Path) -> list[tuple[str, Tensor, Tensor]]:
+            return {}
         with safetensors.safe_open(path, "pt") as file:
             names = set(file.keys())
-            pairs = [(n, b, file.get_tensor(n).to(b)) for n, b in self.all() if n in names]
-        return [
-            (n, b, saved) for n, b, saved in pairs if b.shape == saved.shape and not b.equal(saved)
-        ]
+            both = [(n, b, file.get_tensor(n).to(b)) for n, b in self.all() if n in names]
+        return {n: saved for n, b, saved in both if b.shape == saved.shape and not b.equal(saved)}
 
 
 def average_buffers(model: nn.Module, files: Iterable[Location]) -> None:

@@ -49,7 +49,9 @@ class Courier:
             if dense and not torch.stack(torch._foreach_norm(dense, torch.inf)).isfinite().all():
                 return False
             if dense:
-                torch._foreach_add_([self._sums[index] for index in present], dense)
+                # The first is copied, which takes far fewer kernels when the types differ.
+                enter = torch._foreach_add_ if self.losses else torch._foreach_copy_
+                enter([self._sums[index] for index in present], dense)
         self.losses.append(loss)
         return True
 

@@ -84,6 +84,8 @@ class Watch:
         given = {parameter for group in groups for parameter in group["params"]}
         self._frozen = {name: tensor for name, tensor in model.frozen.items() if tensor in given}
         self._turn = 0
+        #: Flat views of the parameters. Making hundreds at each step would take milliseconds.
+        self._flats: dict[int, Tensor | None] = {}
         self._weights, self._lengths = torch.empty(0), [0]
 
     def remember_settings(self) -> None:
@@ -139,8 +141,11 @@ class Watch:
         """Some values of each parameter, and others the next time. An edit through `.data` leaves
         no other trace, and a large model is too large to compare at every step."""
         windows, device = [], self._model.parameters[0].device
-        for parameter in self._model.parameters:
-            window = parameter.detach().reshape(-1)
+        for index, parameter in enumerate(self._model.parameters):
+            window = self._flats.get(index)
+            if window is None or window.data_ptr() != parameter.data_ptr():
+                window = parameter.detach().reshape(-1)
+                self._flats[index] = window if parameter.is_contiguous() else None
             if (size := window.numel()) > WINDOW:
                 start = self._turn % math.ceil(size / WINDOW) * WINDOW
                 window = window[start : start + WINDOW]

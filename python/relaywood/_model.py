@@ -115,12 +115,11 @@ class Model:
         gradients = [parameter.grad for parameter in self.parameters]
         for parameter in self.parameters:
             parameter.grad = None
-        # DDP's buckets, or a script's own flat buffer, will be overwritten by the next backward pass.
-        is_lent = bool(self.ddp and self.ddp.gradient_as_bucket_view)
-        return [
-            g.clone() if g is not None and g.is_cpu and (is_lent or g._is_view()) else g
-            for g in gradients
-        ]
+        return gradients
+
+    def is_lent(self, gradient: Tensor) -> bool:
+        """Whether the next backward pass may overwrite it: it is in a bucket of DDP's, or the script's."""
+        return gradient._is_view() or bool(self.ddp and self.ddp.gradient_as_bucket_view)
 
     def add_weight_decay(self, gradients: list[Tensor | None]) -> None:
         """Adds SGD's or Adam's L2 penalty to the gradients. AdamW's is part of the sealed step."""

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import math
+import os
 import time
 from pathlib import Path
 
@@ -28,7 +29,7 @@ class Station(Session):
         self._buffers, self._founders = folder / "buffers.safetensors", folder / "start.safetensors"
         self._courier: _gpu.Courier | None = None
         self._shared: Tensor | None = None
-        self._shared_s = -math.inf
+        self._shared_s = self._stepped_s = -math.inf
         super().__init__(folder, model.describe(), weights or Weights(model.parameters))
 
     def _join(self) -> None:
@@ -59,10 +60,14 @@ class Station(Session):
         if courier := self._find_courier():
             self._step_by(courier, gradients, loss)
         else:
+            for index, gradient in enumerate(gradients if self._helper else []):
+                if gradient is not None and self._model.is_lent(gradient):
+                    gradients[index] = gradient.clone()
             self.submit(arrays, loss)
-        if time.monotonic() > self._shared_s + SHARE_S:
+        self._stepped_s = time.monotonic()
+        if self._stepped_s > self._shared_s + SHARE_S:
             self._share_buffers(has_moved=True)
-        if time.monotonic() > self._saved_s + SAVE_S:
+        if self._stepped_s > self._saved_s + SAVE_S:
             self._save_buffers()
 
     def _find_courier(self) -> _gpu.Courier | None:
@@ -96,16 +101,32 @@ class Station(Session):
         self._shared, self._shared_s = values, time.monotonic() if has_moved else -math.inf
         return self._native.set_buffers(values.numpy(), has_moved)
 
+    def finish(self, timeout_s: float) -> None:
+        self._share_last_steps()
+        super().finish(timeout_s)
+
+    def leave(self) -> None:
+        self._share_last_steps()
+        super().leave()
+
+    def _share_last_steps(self) -> None:
+        if self._stepped_s > self._shared_s and os.getpid() == self._pid:
+            self._share_buffers(has_moved=True)
+
     def _read_final(self) -> bool:
         if is_final := super()._read_final():
-            self._model.buffers.set_flat(self._native.final_buffers())
-            if self.status().stations > 1 and (
-                moved := self._model.buffers.moved_tables(self._founders)
-            ):
+            buffers = self._model.buffers
+            has_mean = buffers.set_flat(self._native.final_buffers())
+            own = [
+                n
+                for n in buffers.moved(self._founders)
+                if not (has_mean and n in buffers.statistics)
+            ]
+            if own and self.status().stations > 1:
                 log.warning(
-                    "these buffers have changed, and are this station's own, since only vectors of"
-                    " floats are averaged over the run: %s",
-                    ", ".join(moved),
+                    "these buffers have changed, and are this station's own, since only the trusted"
+                    " stations' vectors of floats are averaged over the run: %s",
+                    ", ".join(own),
                 )
         return is_final
 

@@ -22,6 +22,7 @@ class Weights:
     def __init__(self, parameters: Sequence[Tensor]) -> None:
         self.parameters = parameters
         self._copies: dict[int, Tensor] = {}
+        self._arrays: dict[int, Array] = {}
 
     def arrays(self) -> list[Array]:
         """One array for each parameter. Follow writes to them with `flush`."""
@@ -31,16 +32,18 @@ class Weights:
                 dtype = torch.bfloat16 if parameter.dtype == torch.bfloat16 else torch.float32
                 copy = torch.empty(parameter.shape, dtype=dtype, pin_memory=parameter.is_cuda)
                 self._copies[index] = copy.copy_(parameter.detach())
-        return [as_array(self._copies.get(i, p)) for i, p in enumerate(self.parameters)]
+                self._arrays[index] = as_array(copy)
+        places = enumerate(self.parameters)
+        return [self._arrays[i] if i in self._arrays else as_array(p) for i, p in places]
 
     def flush(self, written: Parts | None) -> None:
-        """Carries what was written to the copies over to their parameters. A GPU is not waited for."""
-        whole = [(index, 0, copy.numel()) for index, copy in self._copies.items()]
+        """Carries what was written to the copies over to their parameters. Parts do not wait for a GPU."""
+        whole = ((index, 0, copy.numel()) for index, copy in self._copies.items())
         for index, start, end in whole if written is None else written:
             if (copy := self._copies.get(index)) is not None:
                 target = part_of(self.parameters[index], start, end)
                 source = copy.view(-1)[start:end] if target.shape != copy.shape else copy
-                target.copy_(source, non_blocking=True)
+                target.copy_(source, non_blocking=written is not None)
 
 
 def part_of(tensor: Tensor, start: int, end: int) -> Tensor:

@@ -57,6 +57,14 @@ def test_the_final_model_has_the_mean_of_the_stations_that_trained(start, tmp_pa
         torch.testing.assert_close(model.state_dict(), final, rtol=0, atol=0)
 
 
+def test_the_steps_just_before_finish_count(start):
+    [(model, optimizer)] = start(build, planned_s=2)
+    for mean in (0.0, 0.0, 8.0):
+        step(model, optimizer, mean)
+    optimizer.finish(timeout_s=120)
+    assert model[0].running_mean.item() == 4
+
+
 def test_a_buffer_that_was_drawn_at_random_is_the_founders(start, caplog):
     (first, _), (second, _) = start(build, stations=2)
     assert torch.equal(first.features, second.features)

@@ -264,8 +264,8 @@ fn a_new_council_carries_on_and_an_old_member_that_returns_follows_it() {
     let lost = [site.roster("leading")[0], site.roster("on the council")[0]];
     lost.iter().for_each(|name| site.kill(name));
 
-    assert!(site.ok("recover op").contains("Epoch 1"));
     site.see_training(&site.running.keys().copied().collect::<Vec<_>>());
+    site.fails("recover op", "needs no help");
     site.wait_for("a full council", || site.roster("on the council").len() == 2);
     lost.iter().for_each(|name| site.start(name));
     site.see_training(&lost);
@@ -289,7 +289,7 @@ fn stations_that_went_further_than_the_survivor_come_back_to_its_model() {
     site.start(survivor);
     // The three that are silent are a majority, and have given receipts for those rounds.
     site.fails("recover op", "--accept-loss");
-    site.ok("recover op --accept-loss");
+    assert!(site.ok("recover op --accept-loss").contains("Epoch 1"));
     // The whole of the old council returns at once, and could go on by itself.
     names.iter().for_each(|name| site.start(name));
     for name in &names {

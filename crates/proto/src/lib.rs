@@ -59,6 +59,7 @@ pub use state::ledger::{Account, Ledger, Span};
 pub use state::rollback::Rollback;
 pub use state::roster::{Roster, Station, Trust};
 pub use state::seal::{Amendment, Coarse, Seal, Start};
+pub use state::term::generation;
 pub use state::update::{Entry, RoundParams, Update, Verdict, Weighting};
 pub use state::version::{Version, WrongBuild};
 pub use telemetry::{

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use relaywood_optim::{Params, Sample};
 
-use crate::council::{self, Briefing, Consensus};
+use crate::council::{self, Briefing, Consensus, Footing};
 use crate::guard::{Guard, Request};
 use crate::io::context::{Context, Place};
 use crate::origin::Origin;
@@ -185,10 +185,17 @@ impl Node {
     fn set_time(&mut self, now: Micros) {
         // A node asks to be woken more often than this.
         if now - self.cx.now > 5 * PING_INTERVAL {
-            self.consensus.on_pause(self.follower.chain());
+            self.consensus.on_pause(self.follower.chain(), now - self.cx.now);
             self.table.on_pause(now, now - self.cx.now);
         }
         self.cx.now = self.cx.now.max(now);
+    }
+
+    fn footing(&self) -> Footing {
+        Footing {
+            is_rooted: self.tree.path(&self.cx).1,
+            is_sure: self.origin.has_caught_up(self.chain()),
+        }
     }
 
     fn place(&self) -> Place {
@@ -392,6 +399,9 @@ impl Node {
         let chain = follower.chain();
         match (link, message) {
             (_, Epoch(epoch)) => follower.handle_epoch(cx, link, epoch)?,
+            (_, Correction(theirs))
+                if theirs.metadata.admin.epoch() == follower.epoch()
+                    && consensus.has_replaced(chain, &theirs.seal) => {}
             (_, Correction(theirs)) => {
                 let released = origin.released();
                 let (peer, is_dialled) = (link.peer(), matches!(link, Out(_)));
@@ -492,7 +502,7 @@ impl Node {
     }
 
     fn on_council(&mut self, peer: StationId, message: CouncilMessage) {
-        let place = self.place();
+        let (place, footing) = (self.place(), self.footing());
         let Node { cx, follower, consensus, guard, tree, .. } = self;
         if !Guard::may_do_council_business(cx, follower.chain(), peer) {
             return;
@@ -502,7 +512,7 @@ impl Node {
         }
         // If most members stop hearing a leader that they have caught out, they elect another.
         if !(message.claims_the_lead() && guard.has_caught(cx, message.author(peer))) {
-            consensus.handle_message(cx, follower, tree.path(cx).1, peer, message);
+            consensus.handle_message(cx, follower, footing, peer, message);
         }
     }
 }
@@ -532,14 +542,17 @@ impl Node {
     }
 
     fn advance_council(&mut self) {
-        let place = self.place();
+        let (place, footing) = (self.place(), self.footing());
         let Node { cx, follower, relay, consensus, tree, .. } = self;
         consensus.take_or_leave_seat(cx, follower);
-        if let Some(members) = tree.watch_council(cx, follower.chain(), consensus.seat(), place) {
+        if let Some(round) = consensus.advance_takeover(cx, follower, footing) {
+            follower.checkpoint(cx, round);
+        }
+        if let Some(members) = tree.watch_council(cx, follower.chain(), consensus, place) {
             if let Some(round) = consensus.awaited_checkpoint(follower) {
                 follower.checkpoint(cx, round);
             }
-            consensus.advance(cx, follower, &members, &relay.children_fed_by_raft());
+            consensus.advance(cx, follower, footing, &members, &relay.children_fed_by_raft());
         }
         while let Some((_, proposal)) = self.consensus.next_committed(&self.follower) {
             self.on_committed(&proposal);
@@ -619,7 +632,7 @@ impl Node {
         let (summary, policy) = (self.summary(), self.pacing.policy(place));
         let Node { cx, follower, origin, relay, consensus, .. } = &*self;
         if policy.is_ready(cx, follower, origin, relay, &summary, schedule.round)
-            && consensus.may_seal(cx, follower.chain(), &summary)
+            && consensus.may_seal(cx, follower.chain(), &self.table, &summary)
         {
             let (report, table, tree) = (&self.report(), &self.table, &mut self.tree);
             let mut briefing = Briefing { report, summary: &summary, table, tree, place };
@@ -685,7 +698,7 @@ impl Node {
 
     /// The chain is now of a history that may not have our last seals, so all that came of those must go.
     fn on_new_history(&mut self, reason: MoveReason, founding: bool) {
-        self.consensus.on_new_history(founding);
+        self.consensus.on_new_history(self.cx.now, founding);
         self.relay.on_new_history();
         self.guard.on_new_history();
         self.origin.on_new_history(&mut self.cx, self.follower.chain());
@@ -809,11 +822,6 @@ impl Node {
     /// The round of this station's copy of a fragment, which may be behind the metadata or ahead of it.
     pub fn fragment_round(&self, id: FragmentId) -> Option<Round> {
         Some(self.follower.replica().get(id)?.round)
-    }
-
-    /// Whether this station has a seat, and nothing in its log to answer an inquiry with.
-    pub fn has_empty_seat(&self) -> bool {
-        self.consensus.seat().is_some_and(|council| !council.has_log())
     }
 
     /// Panics if any role's invariants are broken. They hold whenever [`poll_output`](Self::poll_output)

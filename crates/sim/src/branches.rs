@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use relaywood_proto::{Amendment, Digest, Node, Round, Seal, StationId};
+use relaywood_proto::{Amendment, Digest, Node, Round, Seal, StationId, generation};
 
 use crate::check::{Checked, Violation};
 use crate::record::{Record, Sealed};
@@ -37,6 +37,8 @@ pub(crate) struct Branches {
     /// The newest seal on each station's disk.
     pub stored: BTreeMap<StationId, Arc<Seal>>,
     losses: Vec<Loss>,
+    /// Where the record goes back to, once the checkers have seen a seal of a council that has been replaced.
+    detour: Option<(Round, Digest)>,
 }
 
 /// How things stood just after a disk was lost.
@@ -104,6 +106,25 @@ impl Record {
         }
     }
 
+    /// A council that has been replaced may go on sealing for a while. Those seals are checked as part of
+    /// their own history, and are abandoned from the start, unless that history calls one of its own stable.
+    pub(crate) fn begin_detour(&mut self, seal: &Seal) {
+        let Some(Sealed { seal: head, .. }) = self.seals.last() else { return };
+        let (mut first, mut previous) = (seal.round, seal.previous);
+        while let Some(earlier) = self.branches.abandoned.get(&previous) {
+            (first, previous) = (earlier.seal.round, earlier.seal.previous);
+        }
+        let is_replaced = generation(seal.term) < generation(head.term) && first <= head.round;
+        if is_replaced && self.branches.may_abandon && seal.stable < first {
+            self.branches.detour = Some((head.round, head.digest()));
+        }
+    }
+
+    pub(crate) fn end_detour(&mut self) -> Checked {
+        let Some((round, digest)) = self.branches.detour else { return Ok(()) };
+        self.end_at(round, digest).inspect(|()| self.branches.detour = None)
+    }
+
     /// Makes the record end with the seal of `round` that has this digest, which must be known.
     pub(crate) fn end_at(&mut self, mut round: Round, mut digest: Digest) -> Checked {
         let mut revived = Vec::new();
@@ -136,7 +157,10 @@ impl Record {
         if !self.branches.may_abandon {
             return fork(format!("round {first} has two seals"));
         }
-        if self.branches.is_unjudged || self.branches.stable < first {
+        if self.branches.is_unjudged
+            || self.branches.stable < first
+            || self.branches.detour.is_some()
+        {
             return Ok(());
         }
         if self.is_beyond_promises(first) {
@@ -187,9 +211,10 @@ impl Record {
         self.updates.values_mut().for_each(|accepted| accepted.fate = None);
         self.electorates.start_again();
         let mut amendments = self.seals.iter().flat_map(|sealed| &sealed.seal.amendments);
-        if !amendments.any(|amendment| matches!(amendment, Amendment::Close { .. })) {
-            self.undrained = None;
-        }
+        self.undrained = amendments.find_map(|amendment| match amendment {
+            Amendment::Close { undrained } => Some(undrained.clone()),
+            _ => None,
+        });
         for sealed in self.seals.clone() {
             self.follow(&sealed);
         }

@@ -16,6 +16,9 @@ const MOST_DEATHS: usize = 6;
 impl World {
     /// Takes a station away for good. Half of the time more faults follow, and sometimes more deaths first.
     pub(crate) fn bereave(&mut self) -> Checked {
+        if self.dice.random_ratio(1, 3) && self.lose_the_council()? {
+            return Ok(());
+        }
         self.count_voters();
         let spare = |id: &StationId| self.has_had_three_voters || !self.record.has_sat(*id);
         let spare: Vec<_> = self.ids().filter(spare).collect();
@@ -41,7 +44,7 @@ impl World {
         Ok(())
     }
 
-    fn bury(&mut self, id: StationId) -> Checked {
+    pub(crate) fn bury(&mut self, id: StationId) -> Checked {
         self.kill(id, self.scenario.seed.is_multiple_of(2));
         self.witness(id, Happening::Stored(None))?;
         self.witness(id, Happening::DiskLost(0))

@@ -28,10 +28,8 @@ impl Electorate {
     ) -> bool {
         let share = |ids: &[StationId]| (ids.iter().filter(|id| counts(**id)).count(), ids.len());
         self.absent.iter().all(|absent| {
-            let relays = self.relays.iter().copied();
-            let (inside, mut outside): (Vec<_>, _) =
-                relays.partition(|id| self.council.contains(id));
-            outside.retain(|id| !absent.contains(id));
+            let relays = self.relays.difference(absent).copied();
+            let (inside, outside): (Vec<_>, _) = relays.partition(|id| self.council.contains(id));
             is_enough(share(&[&inside[..], &outside].concat()), share(&outside))
         })
     }
@@ -47,10 +45,6 @@ impl Electorate {
         self.agrees(vouches, |(most, all), (outside, others)| {
             2 * most > all && outside >= all.div_ceil(2).min(2 * others / 3 + 1).min(others)
         })
-    }
-
-    pub fn is_council_alone(&self) -> bool {
-        !self.agrees(|_| true, |_, (_, others)| others > 0)
     }
 
     /// Whether the same stations count, whoever has the seats.
@@ -121,7 +115,10 @@ impl Electorates {
     fn enter(&mut self, from: Round, mut next: Electorate) {
         for (id, may_relay) in &self.amended {
             if *may_relay {
-                next.relays.insert(*id);
+                // It counts only once a change has brought it in.
+                if next.relays.insert(*id) {
+                    next.absent.iter_mut().for_each(|absent| _ = absent.insert(*id));
+                }
             } else if !next.council.contains(id) {
                 next.relays.remove(id);
             }

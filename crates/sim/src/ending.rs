@@ -67,6 +67,7 @@ impl World {
         self.await_calm(|world| progress::has_drained(world, Micros::MAX))?;
         let last = self.record.round();
         self.await_calm(|world| progress::is_stable(world, last))?;
+        self.await_calm(progress::has_one_history)?;
         self.record.phase = Phase::Closing;
         // A command is lost if the leader changes, so like a real operator this one tries again.
         for _ in 0..10 {

@@ -38,6 +38,13 @@ pub enum Target {
     Members(usize),
     /// Every member of the council.
     Council,
+    /// One side of a split, at random.
+    Side {
+        /// How many of every hundred members it has, rounded up.
+        members: usize,
+        /// The same for the other stations, rounded down.
+        others: usize,
+    },
     /// A station that has children, and is not the leader.
     Relay,
     /// Such a station and all that hangs from it.
@@ -57,6 +64,8 @@ pub enum Moment {
     Offering,
     /// It has begun to write a vote or a proposal.
     Voting,
+    /// It has begun to write a promise.
+    Promising,
     /// It has applied a seal, and has not passed it on.
     Applying,
     /// It has changed parent.
@@ -77,6 +86,7 @@ impl Moment {
             }
             (Moment::Logging, Output::Write(_, write)) => write.file == File::Outbox,
             (Moment::Voting, Output::Write(_, write)) => write.file == File::Council,
+            (Moment::Promising, Output::Write(_, write)) => write.file == File::Promise,
             (Moment::Offering, Output::Event(Event::Offered { .. }))
             | (Moment::Applying, Output::Event(Event::Applied { .. }))
             | (Moment::Repairing, Output::Event(Event::Parent { .. }))

@@ -2,7 +2,7 @@
 
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
-use relaywood_proto::{MS, Micros, Output, SECOND, StationId, founding_writes};
+use relaywood_proto::{MS, Micros, Node, Output, SECOND, StationId, founding_writes, generation};
 
 use crate::agenda::Action;
 use crate::check::Checked;
@@ -70,6 +70,15 @@ impl World {
                 members.map(|(id, _)| *id).choose_multiple(dice, *count)
             }
             Target::Council => self.record.council().to_vec(),
+            Target::Side { members, others } => {
+                let (seats, rest): (Vec<_>, Vec<_>) =
+                    ids.partition(|id| self.record.council().contains(id));
+                let counts = [(seats.len() * members).div_ceil(100), rest.len() * others / 100];
+                let sides = [seats, rest].into_iter().zip(counts);
+                sides
+                    .flat_map(|(ids, count)| ids.into_iter().choose_multiple(dice, count))
+                    .collect()
+            }
             Target::Relay => relay.into_iter().collect(),
             Target::Branch => {
                 let parent = |id: &StationId| statuses.iter().find(|s| s.0 == *id)?.1.parent;
@@ -169,9 +178,11 @@ impl World {
         self.witness(id, Happening::DiskLost(since))
     }
 
-    /// A council that has once had three voters never has fewer.
+    /// A council that has once had three voters never has fewer. A new one starts again from one.
     pub(crate) fn count_voters(&mut self) {
-        let voters = self.nodes().filter(|(_, node)| node.status().voting).count();
+        let latest = self.record.seals.last().map_or(0, |last| generation(last.seal.term));
+        let votes = |node: &Node| node.status().voting && generation(node.chain().term()) == latest;
+        let voters = self.nodes().filter(|(_, node)| votes(node)).count();
         self.has_had_three_voters |= voters >= 3;
         // Unless the operator takes their seats away.
         let operator = self.scenario.operator.as_ref();

@@ -11,7 +11,6 @@
 //! assert!(tally.accepted > 0);
 //! ```
 
-mod absence;
 mod agenda;
 mod attack;
 mod branches;
@@ -40,6 +39,7 @@ mod scenario;
 mod soak;
 mod steering;
 mod sweep;
+mod takeover;
 mod trainer;
 mod upheaval;
 mod world;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use relaywood_proto::{
     Amendment, Entry, Event, File, Flip, FragmentId, Halt, Layout, Micros, Node, Round, Seal,
-    StationId, Update, UpdateId, Verdict,
+    StationId, Update, UpdateId, Verdict, generation,
 };
 
 use crate::branches::Branches;
@@ -194,6 +194,7 @@ impl Record {
     }
 
     fn enter_seal(&mut self, sealed: Sealed) -> Checked {
+        self.begin_detour(&sealed.seal);
         self.end_at(Round(sealed.seal.round.0 - 1), sealed.seal.previous)?;
         self.follow(&sealed);
         self.branches.stable = self.branches.stable.max(sealed.seal.stable);
@@ -210,6 +211,8 @@ impl Record {
                 _ => {}
             }
         }
+        let last = self.seals.last().map_or(0, |last| generation(last.seal.term));
+        self.tally.takeovers += u64::from(generation(sealed.seal.term) > last);
         self.seals.push(sealed);
         self.sealed_just_now = true;
         Ok(())
@@ -299,6 +302,8 @@ pub struct Tally {
     pub rollbacks: u64,
     /// New councils that the operator founded.
     pub refoundings: u64,
+    /// New councils that the stations founded by themselves.
+    pub takeovers: u64,
     /// Seals that were abandoned before they were stable.
     pub abandoned: u64,
     /// Runs that went on only with the operator's help, or that not even the operator could help.
@@ -328,6 +333,7 @@ impl AddAssign for Tally {
         self.commands += other.commands;
         self.rollbacks += other.rollbacks;
         self.refoundings += other.refoundings;
+        self.takeovers += other.takeovers;
         self.abandoned += other.abandoned;
         self.waited += other.waited;
         self.beyond_promises += other.beyond_promises;

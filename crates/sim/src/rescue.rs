@@ -15,8 +15,7 @@ impl World {
     /// Helps a run that has stalled, if it has the right to wait. Says whether it has.
     pub(crate) fn rescue(&mut self) -> Result<bool, Violation> {
         let is_down = self.nodes().all(|(_, node)| !node.status().leading);
-        if is_down && (self.lacks_logs() || self.has_lost_stable_model() || self.misses_the_dead())
-        {
+        if is_down && (self.has_lost_stable_model() || self.misses_the_dead()) {
             self.record.note_wait();
             let founded = self.recover_by_the_book()?;
             return founded.then_some(true).ok_or(Violation::new(BEYOND_RESCUE, String::new()));
@@ -28,16 +27,6 @@ impl World {
             self.run_until(self.now() + 5 * SECOND)?;
         }
         Ok(!abandoned.is_empty())
-    }
-
-    /// Whether half of the council's logs or more are empty, with nobody outside it to say what they held.
-    /// A member on an old disk may remember an earlier council.
-    fn lacks_logs(&self) -> bool {
-        self.record.electorates.all.iter().any(|one| {
-            let is_lost = |id: &&StationId| self.node(**id).is_none_or(Node::has_empty_seat);
-            one.is_council_alone()
-                && 2 * one.council.iter().filter(is_lost).count() >= one.council.len()
-        }) && self.record.branches.is_overrun
     }
 
     /// Whether most copies of the stable round went with lost disks, and no station that may relay has
@@ -52,17 +41,14 @@ impl World {
         !record.electorates.latest().relays.iter().any(has_it) && record.is_beyond_promises(stable)
     }
 
-    /// Whether the council lost its leader before it had got over a death, and cannot do without that
-    /// station's word.
+    /// Whether the council lost its leader before it had got over a death, and the living cannot vouch. Nor can
+    /// they if one of them, should its disk be old, could have made a seal stable with the dead alone.
     fn misses_the_dead(&self) -> bool {
         let lives = |id| self.node(id).is_some();
         let misses_them = |one: &Electorate| {
-            // Raft lets a member go before the seals do.
-            let mut replaced = one.clone();
-            replaced.council.retain(|id| lives(*id));
-            one.is_council_alone() && replaced != *one
-                || !one.is_vouched(lives)
-                || one.council.len() > self.record.founders.len() && !replaced.is_vouched(lives)
+            let could_forget = |other: &StationId| one.is_stable(|id| !lives(id) || id == *other);
+            !one.is_vouched(lives)
+                || !one.relays.iter().all(|id| lives(*id)) && one.relays.iter().any(could_forget)
         };
         // The members may not have applied the newest seals.
         let recent = self.record.electorates.since(self.record.branches.stable);

@@ -156,6 +156,7 @@ impl Scenario {
         scenario.draw_amnesia();
         scenario.draw_stream();
         scenario.draw_steering();
+        scenario.draw_takeover();
         scenario
     }
 

@@ -40,6 +40,7 @@ impl Scenario {
         }
         scenario.draw_amnesia();
         scenario.draw_stream();
+        scenario.draw_takeover();
         scenario
     }
 }

@@ -8,7 +8,6 @@ use relaywood_proto::{
     Event, File, Genesis, Halt, Micros, Node, Round, StationId, founding_writes,
 };
 
-use crate::absence::Answers;
 use crate::agenda::{Action, Agenda};
 use crate::attack::Plot;
 use crate::check::{self, Checked, Checker};
@@ -16,6 +15,7 @@ use crate::digest::Transcript;
 use crate::disk::Disk;
 use crate::host::{Host, Input};
 use crate::network::Network;
+use crate::takeover::Answers;
 use crate::{Dice, Fault, Happening, Harm, Loss, Record, Scenario};
 
 type Watcher = Box<dyn FnMut(Micros, StationId, &Happening)>;
@@ -203,7 +203,7 @@ impl World {
         if let Some(watcher) = &mut self.watcher {
             watcher(now, station, &happening);
         }
-        self.watch_for_absence(station, &happening);
+        self.watch_for_takeover(station, &happening);
         // The station that holds the history which this one has given way to, or has halted at.
         let winner = match happening {
             Happening::Event(Event::Abandoned { .. }) => Some(station),
@@ -218,7 +218,10 @@ impl World {
             self.checkers.retain(|checker| checker.outlasts_the_promises());
         }
         let record = &self.record;
-        self.checkers.iter_mut().try_for_each(|checker| checker.see(record, station, &happening))
+        self.checkers
+            .iter_mut()
+            .try_for_each(|checker| checker.see(record, station, &happening))?;
+        self.record.end_detour()
     }
 
     pub(crate) fn witness_disk(&mut self, station: StationId) -> Checked {

@@ -122,9 +122,9 @@ fn a_member_gives_up_a_log_that_the_council_has_gone_on_without() {
     // Disks from before the cut start a new log. Later ones go on with the old log, at the same indices.
     for (age_ms, least) in [(6_100, 10), (2_000, 4)] {
         let mut scenario = scenario(vec![
-            fault(14_000, 20_100, 0..9, CUT_OFF),
+            fault(14_000, 20_100, 0..12, CUT_OFF),
             fault(20_100, 21_000, 0..5, crash(Loss::Recent(age_ms * MS))),
-            fault(20_100, 40_000, 5..9, Harm::Pause),
+            fault(20_100, 40_000, 5..12, Harm::Pause),
         ]);
         scenario.settings.council_size = Some(7);
         assert!(finish(World::new(scenario)).abandoned > least, "{age_ms}");
@@ -136,7 +136,7 @@ fn a_member_gives_up_a_log_that_the_council_has_gone_on_without() {
 #[test]
 fn a_member_acknowledges_nothing_on_the_strength_of_an_abandoned_log() {
     let mut scenario = scenario(vec![
-        fault(8_000, 20_100, 0..9, CUT_OFF),
+        fault(8_000, 20_100, 0..12, CUT_OFF),
         fault(20_100, 21_000, 0..5, crash(Loss::Recent(9 * SECOND))),
     ]);
     scenario.settings.council_size = Some(7);
@@ -147,7 +147,7 @@ fn a_member_acknowledges_nothing_on_the_strength_of_an_abandoned_log() {
     // They are paused for a tenth of a second at a time, until a new leader has sealed.
     while term_of_leader(&world) <= old_term {
         let now_ms = world.now() / MS;
-        world.inject(fault(now_ms, now_ms + 110, 5..9, Harm::Pause)).unwrap();
+        world.inject(fault(now_ms, now_ms + 110, 5..12, Harm::Pause)).unwrap();
         world.run_until(world.now() + 100 * MS).unwrap();
         assert!(now_ms < 35_000);
     }
@@ -327,18 +327,18 @@ fn a_station_that_would_lose_an_update_halts_and_says_so() {
     }
 }
 
-/// The run starts again from nothing. It is long before it has as many rounds as the stations that know better.
+/// The run goes back almost to its start. It is long before it has as many rounds as the stations that know better.
 #[test]
 fn a_station_halts_at_a_fork_without_waiting_for_the_run_to_reach_its_round() {
     let faults = vec![
-        fault(30_100, 31_000, 0..20, crash(Loss::Everything)),
-        fault(30_100, 38_000, 20..STATIONS, Harm::Pause),
+        fault(30_100, 31_000, 0..20, crash(Loss::Recent(25 * SECOND))),
+        fault(30_100, 42_000, 20..STATIONS, Harm::Pause),
     ];
     let mut world = World::new(scenario(faults));
     world.stop_judging();
     world.run_until(30 * SECOND).unwrap();
     let stable = world.node(StationId(23)).unwrap().status().stable;
-    world.run_until(50 * SECOND).unwrap();
+    world.run_until(54 * SECOND).unwrap();
     assert!(world.record().round() < stable);
     for id in (20..STATIONS).map(StationId) {
         let halted = world.node(id).unwrap().halted();
@@ -368,8 +368,8 @@ fn disks_from_between_the_start_and_the_first_election_do_not_pass_for_a_foundin
     let mut scenario = scenario(vec![
         fault(100, 5_000, 0..1, Harm::Pause),
         fault(20_100, 21_000, COUNCIL, crash(Loss::Recent(17 * SECOND))),
-        fault(20_100, 35_000, 11..STATIONS, CUT_OFF),
-        fault(20_100, 35_000, 3..11, crash(Loss::Unsynced)),
+        fault(20_100, 35_000, 12..STATIONS, CUT_OFF),
+        fault(20_100, 35_000, 3..12, crash(Loss::Unsynced)),
     ]);
     scenario.calm_at = 35 * SECOND;
     let mut world = World::new(scenario);
@@ -446,7 +446,7 @@ fn a_station_on_a_far_longer_abandoned_history_soon_gives_it_up() {
         fault(30_100, 31_000, COUNCIL, crash(Loss::Recent(21 * SECOND))),
         fault(30_100, 36_000, 3..4, Harm::Pause),
     ];
-    let mut scenario = Scenario { machines: Scenario::quiet(9, 1).machines, ..scenario(faults) };
+    let mut scenario = Scenario { machines: Scenario::quiet(7, 1).machines, ..scenario(faults) };
     scenario.machines[3].trust = Trust::Partial;
     let mut world = World::new(scenario);
     world.run_until(40 * SECOND).unwrap();

@@ -115,6 +115,8 @@ fn a_liar_that_keeps_offering_cannot_hold_a_finished_run_open() {
 fn having_drained_in_seals_that_were_abandoned_does_not_count() {
     let mut scenario = Scenario { reckless: true, ..short_run(8, 0) };
     (scenario.settings.council_size, scenario.machines[7].trust) = (Some(3), Trust::Partial);
+    // The council seals only while those that are away are no majority of the trusted stations.
+    scenario.machines[3].trust = Trust::Partial;
     let stations = |ids: std::ops::Range<u32>| Target::Stations(ids.map(StationId).collect());
     let old_disk = Harm::Crash { loss: Loss::Recent(52 * SECOND), silent: false };
     scenario.machines[..3].iter_mut().for_each(|machine| machine.link_mbit = 500.0);

@@ -3,16 +3,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use relaywood_proto::{Amendment, Round, StationId, UpdateId, Verdict};
+use relaywood_proto::{Amendment, Round, StationId, UpdateId, Verdict, generation};
 use serde::Serialize;
 
+use super::outages::Electorate;
 use super::records::{Acceptance, NEVER, Progress, Record, Sealed};
 use super::{Check, Evidence};
 use crate::faults::Episode;
 use crate::scenario::Kind;
 
-/// How long a council waits for an absent member before it goes on with a bare majority.
-const BARE_MAJORITY_WAIT_US: u64 = 5_000_000;
+/// How long the stations wait for members that do not answer, before they found a new council.
+const SILENCE_US: u64 = 5_000_000;
 
 /// What became of the updates. All but the first and the last add up to `accepted`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
@@ -77,7 +78,7 @@ fn went_with_disk(evidence: &Evidence, id: UpdateId, update: &Acceptance) -> boo
     })
 }
 
-/// Checks that no abandoned seal was stable, and that each went with disks that the council lost just then.
+/// Checks that no abandoned seal was stable, and that the council had just then lost disks, or been replaced.
 fn check_abandoned(evidence: &Evidence, check: &mut Check) {
     let records = evidence.records;
     let all = || records.seals().chain(records.abandoned.iter().map(|seal| &**seal));
@@ -87,11 +88,15 @@ fn check_abandoned(evidence: &Evidence, check: &mut Check) {
         let is_later = |new: &&Sealed| new.seal.term > seal.term;
         let first = records.chain.values().find(is_later);
         let replaced_in = first.map(|new| new.seal.term);
+        let is_new_council = |new: &&Sealed| generation(new.seal.term) > generation(seal.term);
+        let founder = first.filter(is_new_council).map(|new| new.seal.signer);
         let last = records.chain.values().rfind(|old| !is_later(old));
         let gap_us = last.map_or(0, |old| old.at_us)..first.map_or(NEVER, |new| new.at_us);
         if all().filter(|one| Some(one.term) < replaced_in).any(|one| one.stable >= round) {
             check.fail(format_args!("round {round} was stable, and has been sealed again"));
-        } else if !may_forget(evidence, &gap_us) {
+        } else if !may_forget(evidence, &gap_us)
+            && !founder.is_some_and(|id| may_replace(evidence, id, &gap_us))
+        {
             check.fail(format_args!("round {round} was sealed again, though the council had it"));
         }
     }
@@ -100,7 +105,7 @@ fn check_abandoned(evidence: &Evidence, check: &mut Check) {
 }
 
 /// Whether the council lost more during `gap_us` than it bears by itself: the disks of two members, or that
-/// of one if it has never had three seats, or if a second member was waited for in vain.
+/// of one if it has never had three seats.
 fn may_forget(evidence: &Evidence, gap_us: &Range<u64>) -> bool {
     let mut members = BTreeSet::from_iter(evidence.founding_council);
     let earlier = evidence.records.chain.values().filter(|sealed| sealed.at_us < gap_us.end);
@@ -110,15 +115,38 @@ fn may_forget(evidence: &Evidence, gap_us: &Range<u64>) -> bool {
         }
     }
     let is_member = |station: &usize| members.contains(&StationId(*station as u32));
-    let overlap_us =
-        |one: &Episode| one.end_us.min(gap_us.end).checked_sub(one.start_us.max(gap_us.start));
-    let episodes = || evidence.seen.episodes.iter().filter(|one| overlap_us(one).is_some());
-    let erased = episodes().flat_map(|episode| &episode.erased_us).map(|(station, _)| *station);
+    let episodes = evidence.seen.episodes.iter().filter(|one| overlap_us(one, gap_us).is_some());
+    let erased = episodes.flat_map(|episode| &episode.erased_us).map(|(station, _)| *station);
     let lost: BTreeSet<_> = erased.filter(is_member).collect();
-    let is_another_away = episodes()
-        .filter(|episode| overlap_us(episode) >= Some(BARE_MAJORITY_WAIT_US))
-        .any(|episode| episode.targets.iter().any(|one| is_member(one) && !lost.contains(one)));
-    lost.len() > usize::from(members.len() >= 3 && !is_another_away)
+    lost.len() > usize::from(members.len() >= 3)
+}
+
+/// Whether half of the members were out of the `founder`'s reach during `gap_us`, and one of them for long.
+fn may_replace(evidence: &Evidence, founder: StationId, gap_us: &Range<u64>) -> bool {
+    let council = Electorate::at(evidence, gap_us.start).council;
+    let away_us = |member: &StationId| {
+        let takes_away = |one: &&Episode| {
+            let is_target = |id: &StationId| one.targets.contains(&id.index());
+            match one.fault.kind {
+                Kind::Partition => is_target(member) != is_target(&founder),
+                Kind::Kill | Kind::Pause | Kind::Wipe | Kind::Rollback => is_target(member),
+                _ => false,
+            }
+        };
+        evidence
+            .seen
+            .episodes
+            .iter()
+            .filter(takes_away)
+            .filter_map(|one| overlap_us(one, gap_us))
+            .max()
+    };
+    let away: Vec<_> = council.iter().filter_map(away_us).collect();
+    2 * away.len() >= council.len() && away.iter().any(|span_us| *span_us >= SILENCE_US)
+}
+
+fn overlap_us(episode: &Episode, span_us: &Range<u64>) -> Option<u64> {
+    episode.end_us.min(span_us.end).checked_sub(episode.start_us.max(span_us.start))
 }
 
 /// Checks that the rounds have no gap, and name only real updates. Gives those that they name twice.

@@ -3,11 +3,14 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use relaywood_proto::Amendment;
+use relaywood_proto::{Amendment, StationId, generation};
 
 use super::{Evidence, quarantine};
 use crate::faults::{Episode, OPEN};
 use crate::scenario::Kind;
+
+/// How long a majority of the trusted stations may take to go on without the council.
+const TAKEOVER_US: u64 = 15_000_000;
 
 /// Each station's spells of being dead, paused, cut off, hostile, or in quarantine for that.
 #[derive(Clone)]
@@ -21,7 +24,7 @@ impl Outages {
             let out = match episode.fault.kind {
                 Kind::SlowLink => Vec::new(),
                 // It is the side that cannot seal that is cut off, whichever the scenario named.
-                Kind::Partition if can_seal(evidence, episode.start_us, &episode.targets) => {
+                Kind::Partition if goes_on_among(evidence, episode) => {
                     (0..count).filter(|station| !episode.targets.contains(station)).collect()
                 }
                 _ => episode.targets.clone(),
@@ -53,9 +56,13 @@ impl Outages {
         for span in edges.windows(2) {
             let up: Vec<_> =
                 (0..self.0.len()).filter(|s| self.is_clear(*s, span[0], span[0])).collect();
-            if can_seal(evidence, span[0], &up) {
+            let electorate = Electorate::at(evidence, span[0]);
+            if electorate.can_seal(&up) {
                 continue;
             }
+            let due_us = electorate.must_take_over(&up).then_some(span[0] + TAKEOVER_US);
+            let ends = due_us.into_iter().chain(taken_over_us(evidence, span[0]));
+            let span = [span[0], ends.fold(span[1], u64::min)];
             match spells.last_mut().filter(|last| last.end == span[0]) {
                 Some(last) => last.end = span[1],
                 None => spells.push(span[0]..span[1]),
@@ -65,15 +72,63 @@ impl Outages {
     }
 }
 
-/// Whether `stations` hold a majority of the council of that moment, and a third of the roster.
-fn can_seal(evidence: &Evidence, at_us: u64, stations: &[usize]) -> bool {
-    let sealed = evidence.records.chain.values().take_while(|sealed| sealed.at_us <= at_us);
-    let amendments = sealed.flat_map(|sealed| &sealed.seal.amendments);
-    let council =
-        amendments.fold(evidence.founding_council, |council, amendment| match amendment {
-            Amendment::Council(seats) => seats,
-            _ => council,
-        });
-    let seats = council.iter().filter(|member| stations.contains(&member.index())).count();
-    2 * seats > council.len() && 3 * stations.len() >= evidence.scenario.stations.count
+/// Who has a seat at some moment, and which trusted stations count.
+pub struct Electorate<'a> {
+    pub council: &'a [StationId],
+    counted: Vec<StationId>,
+    roster_size: usize,
+}
+
+impl<'a> Electorate<'a> {
+    pub fn at(evidence: &Evidence<'a>, at_us: u64) -> Electorate<'a> {
+        let (mut council, mut absent) = (evidence.founding_council, &BTreeSet::new());
+        let sealed = evidence.records.chain.values().take_while(|sealed| sealed.at_us <= at_us);
+        for amendment in sealed.flat_map(|sealed| &sealed.seal.amendments) {
+            match amendment {
+                Amendment::Council(seats) => council = seats,
+                Amendment::Absent(stations) => absent = stations,
+                _ => {}
+            }
+        }
+        let counted = evidence.roster.relays().filter(|id| !absent.contains(id)).collect();
+        Electorate { council, counted, roster_size: evidence.scenario.stations.count }
+    }
+
+    /// How many of those that count are among `stations`, and how many are not.
+    fn split(&self, stations: &[usize]) -> (usize, usize) {
+        let among = self.counted.iter().filter(|id| stations.contains(&id.index())).count();
+        (among, self.counted.len() - among)
+    }
+
+    /// Whether `stations` hold a majority of the council and a third of the roster, and the rest are no majority.
+    fn can_seal(&self, stations: &[usize]) -> bool {
+        let seats = self.council.iter().filter(|member| stations.contains(&member.index())).count();
+        let (among, others) = self.split(stations);
+        2 * seats > self.council.len() && 3 * stations.len() >= self.roster_size && others <= among
+    }
+
+    /// Whether they must found a new council: they are enough to vouch, even if all have just restarted.
+    fn must_take_over(&self, stations: &[usize]) -> bool {
+        let (all, (_, away)) = (self.counted.len(), self.split(stations));
+        let outside = || self.counted.iter().filter(|id| !self.council.contains(id));
+        let present = outside().filter(|id| stations.contains(&id.index())).count();
+        2 * (away + (all / 6).max(1)) <= all
+            && present >= all.div_ceil(2).min(2 * outside().count() / 3 + 1)
+            && 3 * stations.len() >= self.roster_size
+    }
+}
+
+/// Whether the run goes on among the `targets` of a partition, sooner or later, and not among the rest.
+fn goes_on_among(evidence: &Evidence, episode: &Episode) -> bool {
+    let electorate = Electorate::at(evidence, episode.start_us);
+    let (among, others) = electorate.split(&episode.targets);
+    electorate.can_seal(&episode.targets) || among > others
+}
+
+/// When the stations first sealed under a new council, after `at_us`.
+fn taken_over_us(evidence: &Evidence, at_us: u64) -> Option<u64> {
+    let seals = || evidence.records.chain.values();
+    let old = seals().take_while(|sealed| sealed.at_us <= at_us).last();
+    let old = old.map_or(0, |sealed| generation(sealed.seal.term));
+    seals().find(|sealed| generation(sealed.seal.term) > old).map(|sealed| sealed.at_us)
 }

@@ -294,6 +294,36 @@ fn disks_that_were_lost_at_another_time_or_twice_over_do_not_excuse_it() {
 }
 
 #[test]
+fn a_new_council_may_abandon_seals_only_if_half_of_the_old_one_was_long_out_of_reach() {
+    let is_caught = |term, kind, away: &[usize], from_s| {
+        let mut run = run_with_an_abandoned_seal(90, 0);
+        for line in run.lines.iter_mut().flatten() {
+            if let Fact::Applied(seal) = &mut line.fact
+                && seal.term == 2
+            {
+                seal.term = term;
+            }
+        }
+        // The rounds before the new council's are then taken for a silence of five seconds.
+        run.lines
+            .iter_mut()
+            .flatten()
+            .filter(|line| line.at_us > GO_US + 9_890 * MS)
+            .for_each(|line| line.at_us += 5_000 * MS);
+        run.seen.episodes.clear();
+        run.strike(kind, 0, from_s, 15).targets = away.to_vec();
+        let audit = run.audit();
+        audit.checks.iter().any(|check| check.name == "exactly_once" && check.violations > 0)
+    };
+    let new_council = 1 << 32;
+    assert!(!is_caught(new_council, Kind::Partition, &[1, 2], 9));
+    assert!(is_caught(2, Kind::Partition, &[1, 2], 9));
+    assert!(is_caught(new_council, Kind::Partition, &[2], 9));
+    assert!(is_caught(new_council, Kind::Partition, &[1, 2], 11));
+    assert!(is_caught(new_council, Kind::SlowLink, &[1, 2], 9));
+}
+
+#[test]
 fn a_receipt_from_an_abandoned_seal_is_caught() {
     let mut run = run_with_an_abandoned_seal(90, 2);
     let fact = Fact::Settled { id: id(2, 100), outcome: Some((Round(99), Verdict::Full)) };

@@ -4,24 +4,27 @@ use bytes::Bytes;
 use rand::Rng;
 
 use super::leader::{Briefing, Leader};
-use super::{Circumstances, Council, Outsider, Progress, Promise, Testimony, founding_log};
+use super::takeover::{Outcome, Takeover};
+use super::wire::{Body, CouncilMessage, Standing};
+use super::{Circumstances, Council, Outsider, Progress, Promise, Testimony, founding_log, send};
 use crate::config::MAX_ARREARS;
 use crate::io::context::Context;
 use crate::relay::Relay;
 use crate::sealing::keeper::Keeper;
 use crate::sealing::sealer::Sealer;
-use crate::sealing::table::Summary;
+use crate::sealing::table::{Summary, Table};
 use crate::state::follower::Follower;
+use crate::state::term::generation;
 use crate::{
-    AdminCommand, Chain, CouncilMessage, Event, File, Flip, FragmentId, Link, Message, Micros,
+    AdminCommand, Certificate, Chain, Event, File, Flip, FragmentId, Link, Message, Micros,
     Rejection, Round, Schedule, Seal, StationId, Ticket,
 };
 
-#[derive(Default)]
 pub(crate) struct Consensus {
     seat: Option<Council>,
     outsider: Outsider,
     promise: Promise,
+    takeover: Takeover,
     leader: Option<Leader>,
     keeper: Keeper,
     /// Whether the operator has just made this station the founder of an epoch. Only memory holds it, so
@@ -38,27 +41,17 @@ pub(crate) struct Members {
     pub backing_off: bool,
 }
 
-fn take_seat(cx: &mut Context, records: &[Bytes]) -> Council {
-    Council::new(cx.now, cx.me, cx.rng.random(), records, &mut cx.effects)
+/// How this station stands with the leader.
+#[derive(Clone, Copy)]
+pub(crate) struct Footing {
+    /// Whether the tree leads to one.
+    pub is_rooted: bool,
+    /// Whether it has caught up with one since it started.
+    pub is_sure: bool,
 }
 
-/// This station claims to have come only as far as it could hand over.
-fn testimony(follower: &Follower, promise: &Promise) -> Testimony {
-    let chain = follower.chain();
-    // A fragment may be of the right round in another history, and the first weights are of no term.
-    let is_ours = follower.replica().behind(chain).all(|(_, round)| round.is_some());
-    let reached = follower.reached().filter(|round| is_ours && *round > Round(0));
-    let (term, round) = chain.metadata().absent.changed_in;
-    let sealed = reached.map(|round| Progress { term: chain.term(), round }).unwrap_or_default();
-    // A model that trails is of no particular term, and `stable` speaks for it if it is no newer than that.
-    let is_covered = sealed.round <= chain.stable() && sealed.round < chain.round();
-    Testimony {
-        sealed: if is_covered { Progress::default() } else { sealed },
-        stable: chain.stable(),
-        // Metadata alone has made nothing stable, and the council may have no way to get its model.
-        recounted: Progress { term, round }.min(sealed),
-        promised: promise.durable_term(follower.epoch()),
-    }
+fn take_seat(cx: &mut Context, records: &[Bytes]) -> Council {
+    Council::new(cx.now, cx.me, cx.rng.random(), records, &mut cx.effects)
 }
 
 /// As a member, or an outsider.
@@ -72,12 +65,20 @@ impl Consensus {
         let records = &read(File::Council);
         let seat = (!records.is_empty()).then(|| take_seat(cx, records).newly_founded(first_start));
         let promise = Promise::open(&read(File::Promise), &mut cx.effects);
-        Consensus { seat, promise, ..Consensus::default() }
+        let (outsider, leader, keeper) = Default::default();
+        let takeover = Takeover::new(cx.now);
+        Consensus { seat, outsider, promise, takeover, leader, keeper, founding: false }
     }
 
     /// The earliest term that this station's disk still counts towards.
     pub fn promised(&self, follower: &Follower) -> u64 {
         self.promise.term(follower.epoch())
+    }
+
+    /// Whether `seal` is of a council that this station has just replaced. Its own first seal may be yet to come.
+    pub fn has_replaced(&self, chain: &Chain, seal: &Seal) -> bool {
+        let founded = self.seat().filter(|council| !council.founding(chain).is_empty());
+        founded.is_some_and(|council| generation(seal.term) < generation(council.raft.last().term))
     }
 
     pub fn seat(&self) -> Option<&Council> {
@@ -94,38 +95,91 @@ impl Consensus {
         self.seat().is_some_and(|council| council.has_stored(member))
     }
 
+    /// This station claims to have come only as far as it could hand over.
+    fn testimony(&self, follower: &Follower, footing: Footing) -> Testimony {
+        let chain = follower.chain();
+        // A fragment may be of the right round in another history, and the first weights are of no term.
+        let is_ours = follower.replica().behind(chain).all(|(_, round)| round.is_some());
+        let reached = follower.reached().filter(|round| is_ours && *round > Round(0));
+        let (term, round) = chain.metadata().absent.changed_in;
+        let sealed =
+            reached.map(|round| Progress { term: chain.term(), round }).unwrap_or_default();
+        // A model that trails is of no particular term, and `stable` speaks for it if it is no newer than that.
+        let is_covered = sealed.round <= chain.stable() && sealed.round < chain.round();
+        Testimony {
+            sealed: if is_covered { Progress::default() } else { sealed },
+            stable: Progress { term: chain.metadata().stable_term, round: chain.stable() },
+            // Metadata alone has made nothing stable, and the council may have no way to get its model.
+            recounted: Progress { term, round }.min(sealed),
+            promised: self.promise.durable_term(follower.epoch()),
+            has_leader: footing.is_rooted,
+            is_sure: footing.is_sure && is_ours,
+        }
+    }
+
+    fn standing(&self, follower: &Follower, footing: Footing) -> Standing {
+        let testimony = self.testimony(follower, footing);
+        self.seat()
+            .map_or_else(|| self.outsider.standing(testimony), |seat| seat.standing(testimony))
+    }
+
     pub fn handle_message(
         &mut self,
         cx: &mut Context,
         follower: &Follower,
-        has_leader: bool,
+        footing: Footing,
         peer: StationId,
         message: CouncilMessage,
     ) {
         // A station that has a leader helps no other council, which may be only an old disk's memory.
-        if let Some(term) = message.asks_for_promise().filter(|_| !has_leader) {
+        let asked = message.asks_for_promise().filter(|_| !footing.is_rooted);
+        if let Some(term) = asked {
             self.promise.make(follower.epoch(), term, &mut cx.effects);
         }
-        // A later history that is no longer than ours would never come to us along the tree.
-        let chain = follower.chain();
-        let is_later =
-            |theirs: Progress| theirs.term > chain.term() && theirs.round <= chain.round();
-        let is_donor = self.seat().is_some_and(|council| council.donors().contains(&peer));
-        if is_donor && message.progress().is_some_and(is_later) {
-            cx.effects.send(Link::Out(peer), Message::WantMetadata);
-        }
-        let seated = chain.metadata().council.contains(&peer);
-        match &mut self.seat {
-            Some(council) if seated || council.members().any(|member| member == peer) => {
-                council.handle_message(cx.now, peer, message, &mut cx.effects);
+        let (chain, testimony) = (follower.chain(), self.testimony(follower, footing));
+        let is_member = chain.metadata().council.contains(&peer)
+            || self.seat().is_some_and(|council| council.members().any(|member| member == peer));
+        match (message.0, &mut self.seat) {
+            (Body::Canvass { nonce, term, is_fit }, _) => {
+                self.takeover.handle_canvass(cx, follower, peer, (term, is_fit));
+                let certificate =
+                    asked.and_then(|_| Certificate::second(chain, peer, cx.me, &*cx.keys));
+                let answer = Box::new((self.standing(follower, footing), certificate));
+                send(peer, Body::Canvassed { nonce, answer }, &mut cx.effects);
             }
-            Some(council) => council.handle_stranger(cx.now, peer, message, &mut cx.effects),
-            None => self.outsider.answer(
-                peer,
-                &message,
-                testimony(follower, &self.promise),
-                &mut cx.effects,
-            ),
+            (Body::Canvassed { nonce, answer }, seat) => {
+                let (standing, certificate) = *answer;
+                let theirs = standing.testimony.sealed;
+                // Our own log brings the optimiser's state along, and the witness may be unable to relay.
+                seat.iter_mut().for_each(|council| council.learn_seal(theirs));
+                // A later history comes along the tree only if it is longer than ours, and never to a leader.
+                if theirs.term > chain.term()
+                    && (theirs.round <= chain.round() || self.leads())
+                    && self.takeover.donors().contains(&peer)
+                {
+                    cx.effects.send(Link::Out(peer), Message::WantMetadata);
+                }
+                self.takeover.handle_answer(cx, chain, peer, (nonce, standing, certificate));
+            }
+            (body, Some(council)) if is_member => {
+                council.handle_message(
+                    cx.now,
+                    (peer, CouncilMessage(body)),
+                    testimony,
+                    &mut cx.effects,
+                );
+            }
+            (body, Some(council)) => {
+                council.handle_stranger(
+                    cx.now,
+                    (peer, CouncilMessage(body)),
+                    testimony,
+                    &mut cx.effects,
+                );
+            }
+            (body, None) => {
+                self.outsider.answer(peer, &CouncilMessage(body), testimony, &mut cx.effects)
+            }
         }
     }
 
@@ -143,7 +197,8 @@ impl Consensus {
     }
 
     /// The old history's log has been erased.
-    pub fn on_new_history(&mut self, founding: bool) {
+    pub fn on_new_history(&mut self, now: Micros, founding: bool) {
+        self.takeover = Takeover::new(now);
         (self.seat, self.outsider, self.founding) = (None, Outsider::default(), founding);
     }
 
@@ -165,7 +220,9 @@ impl Consensus {
             self.seat = Some(take_seat(cx, &std::mem::take(&mut self.outsider).records));
         }
         // Metadata that is older than the log may simply not know of the seat yet.
-        if let Some(council) = self.seat.take_if(|c| !seated && round >= c.committed_round()) {
+        if let Some(council) = self.seat.take_if(|c| {
+            !seated && round >= c.committed_round() && c.founding(follower.chain()).is_empty()
+        }) {
             self.outsider = council.leave(&mut cx.effects);
         }
         if self.seat.is_none() && !self.founding {
@@ -179,14 +236,60 @@ impl Consensus {
         (follower.is_whole() && round <= follower.chain().round()).then_some(round)
     }
 
+    /// The stations to keep connected, because they are being asked how far they have come.
+    pub fn witnesses(&self) -> impl Iterator<Item = StationId> {
+        self.seat()
+            .map_or(&[][..], Council::witnesses)
+            .iter()
+            .chain(self.takeover.calling())
+            .copied()
+    }
+
+    /// The stations to try as parents, wherever they are in the plan.
+    pub fn donors(&self, now: Micros, is_orphan: bool) -> impl Iterator<Item = StationId> {
+        self.takeover
+            .donors()
+            .iter()
+            .copied()
+            .chain(self.takeover.founder(now).filter(|_| is_orphan))
+    }
+
+    /// Founds a new council, if the old one is gone and enough stations agree. The model must be on the disk
+    /// first, so this gives the round that checkpoints should cover.
+    pub fn advance_takeover(
+        &mut self,
+        cx: &mut Context,
+        follower: &Follower,
+        footing: Footing,
+    ) -> Option<Round> {
+        let (chain, own) = (follower.chain(), self.standing(follower, footing));
+        let leading = self.seat().and_then(Council::leading_term);
+        let lacks_optimiser = self.missing_optimisers(chain) > 0;
+        match self.takeover.advance(cx, follower, own, (leading, lacks_optimiser))? {
+            Outcome::Promise(term) => self.promise.make(follower.epoch(), term, &mut cx.effects),
+            Outcome::GiveWay => self.seat.as_mut()?.give_way(cx.now, &mut cx.effects),
+            Outcome::Found(..) if follower.durable_round() < Some(chain.round()) => {
+                return Some(chain.round());
+            }
+            Outcome::Found(term, amendments) => {
+                let (who, start) = ((cx.me, cx.rng.random()), (term, chain.round()));
+                self.seat = Some(Council::found(cx.now, who, start, amendments, &mut cx.effects));
+                (self.outsider, self.takeover) = (Outsider::default(), Takeover::new(cx.now));
+            }
+        }
+        None
+    }
+
     /// Lets Raft act. The members that are `relying` get their seals from it alone.
     pub fn advance(
         &mut self,
         cx: &mut Context,
         follower: &Follower,
+        footing: Footing,
         members: &Members,
         relying: &[StationId],
     ) {
+        let testimony = self.testimony(follower, footing);
         let Some(council) = &mut self.seat else { return };
         if let Some(term) = council.asks_for_promise() {
             self.promise.make(follower.epoch(), term, &mut cx.effects);
@@ -197,7 +300,7 @@ impl Consensus {
         let around = Circumstances {
             seats: &members.seats,
             chain: follower.chain(),
-            testimony: testimony(follower, &self.promise),
+            testimony,
             reached: follower.reached().filter(|_| is_in_step),
             durable: follower.checkpointed(),
             logged: follower.durable_round().filter(|_| cx.settings().is_coarse()),
@@ -371,7 +474,8 @@ impl Consensus {
     }
 
     /// This process has not run for a while.
-    pub fn on_pause(&mut self, chain: &Chain) {
+    pub fn on_pause(&mut self, chain: &Chain, length: Micros) {
+        self.takeover.on_pause(length);
         self.leader.iter_mut().for_each(|leader| leader.on_pause(chain));
     }
 
@@ -389,8 +493,8 @@ impl Consensus {
         Ok(())
     }
 
-    pub fn may_seal(&self, cx: &Context, chain: &Chain, summary: &Summary) -> bool {
-        self.leader.as_ref().is_some_and(|leader| leader.may_seal(cx, chain, summary))
+    pub fn may_seal(&self, cx: &Context, chain: &Chain, table: &Table, summary: &Summary) -> bool {
+        self.leader.as_ref().is_some_and(|leader| leader.may_seal(cx, chain, table, summary))
             && !self.seat().is_some_and(Council::must_hold_back)
     }
 

@@ -3,14 +3,14 @@
 use super::{Circumstances, Council};
 use crate::config::ELECTION_DOUBLINGS;
 use crate::io::effects::Effects;
-use crate::state::seal::TERM_LEAP;
+use crate::state::term::TERM_LEAP;
 use crate::timers::{ELECTION_TICKS, MIN_ELECTION_TIMEOUT, STAGGER_TICKS};
 use crate::{MS, Micros, SECOND, StationId};
 
 pub(super) struct Timer {
     ticked_at: Micros,
     last_leader: Option<StationId>,
-    pub leaderless_since: Option<Micros>,
+    leaderless_since: Option<Micros>,
     /// How many times we have given up on an election since there was last a leader.
     given_up: u32,
 }
@@ -78,6 +78,7 @@ impl Council {
                 || self.timer.leaderless_since.is_some_and(|since| now - since > 8 * timeout);
             let is_learner = !self.is_voting();
             let fit = self.may_lead()
+                && self.is_vouched()
                 && !must_make_way
                 && (needed || !around.backing_off)
                 && around.reached >= Some(self.log().base.round);

@@ -13,7 +13,8 @@ use crate::state::certificates;
 use crate::state::follower::Follower;
 use crate::timers::{DRAIN_WAIT, MEMBER_TIMEOUT};
 use crate::{
-    AdminCommand, Amendment, Chain, Micros, Report, Roster, Round, Row, SECOND, StationId,
+    AdminCommand, Amendment, Chain, Change, Micros, Report, Roster, Round, Row, SECOND, Station,
+    StationId, Trust,
 };
 
 /// What the leader asks of whoever shapes the tree. Any answers are safe.
@@ -53,6 +54,8 @@ pub(super) struct Leader {
     /// The operator's command, until the next seal.
     command: Option<AdminCommand>,
     judge: Judge,
+    /// Whether the operator has told the run to finish while most stations were out of reach.
+    must_finish: bool,
     /// The round at which the run could first have been closed.
     closable_at: Option<Round>,
 }
@@ -66,6 +69,7 @@ impl Leader {
             in_doubt_until: Round(0),
             command: None,
             judge: Judge::default(),
+            must_finish: false,
             closable_at: None,
         }
     }
@@ -106,14 +110,56 @@ impl Leader {
         (chain.round() >= self.in_doubt_until).then(|| sealer.tip().horizon())
     }
 
+    fn is_missing(&self, now: Micros, table: &Table, id: StationId) -> bool {
+        now - table.heard_at(id).unwrap_or(self.since).max(self.since) > table.lifetime()
+    }
+
+    /// Whether the stations that are out of reach could found a council of their own, so that whatever we
+    /// sealed would be abandoned. A run or an epoch may begin without them.
+    fn may_be_replaced(&self, now: Micros, chain: &Chain, table: &Table) -> bool {
+        let (metadata, is_missing) = (chain.metadata(), |id| self.is_missing(now, table, id));
+        chain.stable() > metadata.admin.founded_at
+            && chain.roster().relays().any(is_missing)
+            && Quorum::new(metadata, &metadata.council).is_vouched(is_missing)
+    }
+
+    /// Whether so many stations have promised a later term that the run should move on to one. They count
+    /// towards nothing of ours, so even a few are dealt with while there are enough others to vouch.
+    fn is_deserted(&self, now: Micros, chain: &Chain, table: &Table, quorum: &Quorum) -> bool {
+        let is_later =
+            |row: &Row| row.epoch == chain.metadata().admin.epoch() && row.promised > self.term;
+        let (has_left, is_here) =
+            (|id| table.get(id).is_some_and(is_later), |id| !self.is_missing(now, table, id));
+        let left = chain.roster().relays().filter(|id| has_left(*id) && is_here(*id)).count();
+        let is_felt = || {
+            8 * left >= chain.roster().relays().count()
+                || !quorum.is_stable(|id| is_here(id) && !has_left(id))
+        };
+        !quorum.is_stable(|id| !has_left(id)) || left > 0 && is_felt() && quorum.is_vouched(is_here)
+    }
+
     /// A council that can reach under a third of the roster would train on those stations' data alone,
     /// and make everyone else's updates stale. Once training is over, what is left drains regardless.
-    pub fn may_seal(&self, cx: &Context, chain: &Chain, summary: &Summary) -> bool {
+    pub fn may_seal(&self, cx: &Context, chain: &Chain, table: &Table, summary: &Summary) -> bool {
         let Some(sealer) = &self.sealer else { return false };
+        let in_reach =
+            3 * summary.reach >= chain.roster().size() || sealer.is_overtime(cx.now, cx.settings());
+        let may_go_on =
+            in_reach && (self.must_finish || !self.may_be_replaced(cx.now, chain, table));
         // A command goes through in any case: it may be the one that removes the missing stations.
-        let in_reach = self.command.is_some() || 3 * summary.reach >= chain.roster().size();
-        let in_flight = sealer.tip().round().since(chain.round());
-        in_flight < MAX_WINDOW / 4 && (in_reach || sealer.is_overtime(cx.now, cx.settings()))
+        sealer.tip().round().since(chain.round()) < MAX_WINDOW / 4
+            && (may_go_on || self.command.is_some())
+    }
+
+    /// Whether a station may lose its trust now. Two majorities overlap only while the stations that count
+    /// differ by one, so the last such change must be stable, as must a seal of our own term. To remove one
+    /// is the operator's word that it is gone.
+    fn may_distrust(&self, entry: &Station) -> bool {
+        let is_settled = |sealer: &Sealer| {
+            let tip = sealer.tip();
+            tip.stable() >= sealer.first_round.max(tip.metadata().absent.changed_in.1)
+        };
+        entry.trust == Trust::Removed || self.sealer.as_ref().is_some_and(is_settled)
     }
 
     /// Proposes the next round. A leader that cannot do so resigns.
@@ -128,18 +174,23 @@ impl Leader {
         let (chain, &mut Briefing { report, summary, table, .. }) =
             (follower.chain(), &mut *briefing);
         let quorum = Quorum::new(chain.metadata(), &chain.metadata().council);
-        // So many may have promised a later term that nothing of ours can become stable.
-        let has_left = |row: &Row| row.epoch == follower.epoch() && row.promised > self.term;
-        if !quorum.is_stable(|id| !table.get(id).is_some_and(has_left)) {
+        if self.is_deserted(cx.now, chain, table, &quorum) {
             return council.give_way(cx.now, &mut cx.effects);
         }
         let mut amendments = self.amendments(cx, council, chain, relay, briefing);
         amendments.extend(self.absences(cx.now, table, &quorum));
         // This comes after the others, which were worked out for the roster as it was.
-        amendments.extend(self.commanded_amendment(cx, chain, table, relay));
+        let recounts = |one: &_| matches!(one, Amendment::Council(_) | Amendment::Absent(_));
+        let is_only_change = !amendments.iter().any(recounts);
+        amendments.extend(self.commanded_amendment(cx, chain, table, relay, is_only_change));
         if let Some(Amendment::Close { .. }) = amendments.last() {
             amendments.extend(relay.buffer_mean(cx).map(|mean| Amendment::Buffers(mean.values)));
         }
+        // One that has to wait must not keep a council sealing that would otherwise pause.
+        self.command.take_if(|_| {
+            !quorum
+                .is_stable(|id| table.heard_at(id).is_some_and(|at| cx.now - at < table.lifetime()))
+        });
         let Some(sealer) = &mut self.sealer else { return };
         let (tree, widths) = (&*briefing.tree, sealer.widths(cx.settings()));
         // Orphans end up at the leader, so it may have far more to carry than the plan says.
@@ -191,11 +242,18 @@ impl Leader {
         let stopped = !sealer.is_coasting(cx.now, cx.settings(), &summary.survey);
         amendments.extend(self.judge.review(cx.now, tip, report, stopped));
         // Seats change one at a time, each in the metadata before the next is thought of.
-        if tip.metadata().council == chain.metadata().council
+        if !council.founding(tip).is_empty() {
+            amendments.extend_from_slice(council.founding(tip));
+        } else if tip.metadata().council == chain.metadata().council
             && tip.metadata().admin == chain.metadata().admin
         {
             let is_fit = |id| is_alive(id) && !tip.metadata().demoted.contains(&id);
             let change = council.review_seats(cx.now, (tip, cx.settings()), &is_fit);
+            let change = change.filter(|change| {
+                let Amendment::Council(seats) = change else { return true };
+                let mut leaving = tip.metadata().admin.leaving.iter();
+                leaving.all(|(id, entry)| seats.contains(id) || self.may_distrust(entry))
+            });
             if let Some(Amendment::Council(seats)) = &change {
                 amendments.extend(certificates::for_newcomers(
                     seats,
@@ -236,11 +294,26 @@ impl Leader {
         chain: &Chain,
         table: &Table,
         relay: &Relay,
+        is_only_change: bool,
     ) -> Option<Amendment> {
-        let (command, sealer) = (self.command.take(), self.sealer.as_ref()?);
+        let sealer = self.sealer.as_ref()?;
         let metadata = sealer.tip().metadata();
+        let must_wait = |command: &AdminCommand| match &command.change {
+            Change::Amend(id, entry) if entry.trust != Trust::Full || entry.address.is_none() => {
+                metadata.roster.may_relay(*id)
+                    && !metadata.council.contains(id)
+                    && !(self.may_distrust(entry) && is_only_change)
+            }
+            _ => false,
+        };
+        let command = match self.command.as_ref().is_some_and(must_wait) {
+            true => None,
+            false => self.command.take(),
+        };
         if let Some(command) = command.filter(|command| command.check(metadata, &*cx.keys).is_ok())
         {
+            self.must_finish |= matches!(command.change, Change::Finish { .. })
+                && self.may_be_replaced(cx.now, chain, table);
             return Some(Amendment::AdminCommand(Box::new(command)));
         }
         // A command to train for longer may have been proposed, and not have committed yet.

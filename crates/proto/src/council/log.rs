@@ -17,7 +17,7 @@ use crate::{Corruption, File, Halt, Micros, Round, StationId, decode, encode};
 pub(super) const FOUNDING: Position = Position { term: 1, index: 1 };
 
 /// No real term or index comes near this, and no sum of a few below it overflows.
-const MAX_POSITION: u64 = 1 << 56;
+const MAX_POSITION: u64 = crate::state::term::MAX_TERM;
 
 #[derive(Serialize, Deserialize)]
 enum Record {

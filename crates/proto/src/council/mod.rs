@@ -9,6 +9,7 @@
 //! | `election` | when to stand for the lead |
 //! | `writes` | nothing is promised before it is on the disk |
 //! | `rejoin` | earning the vote back after a start |
+//! | `takeover` | founding a new council, when the old one cannot go on |
 //! | `witnesses` | what the other stations must say first, if there is no leader |
 //! | `quorum`, `promise` | how many must say it, and what they promise by it |
 //! | `outsider` | what a station with no seat keeps, and answers |
@@ -32,18 +33,19 @@ mod quorum;
 mod raft;
 mod rejoin;
 pub(crate) mod seats;
+mod takeover;
 mod wire;
 mod witnesses;
 mod writes;
 
 use bytes::Bytes;
 
-pub(crate) use self::consensus::{Consensus, Members};
+pub(crate) use self::consensus::{Consensus, Footing, Members};
 use self::election::Timer;
 pub(crate) use self::leader::{Briefing, TreePolicy};
 use self::leading::Office;
-use self::log::Log;
 pub(crate) use self::log::founding_log;
+use self::log::{Log, fresh_log};
 pub(crate) use self::outsider::Outsider;
 use self::passing::Passing;
 pub(crate) use self::promise::Promise;
@@ -51,13 +53,14 @@ pub(crate) use self::quorum::Quorum;
 use self::raft::{Kind, Outgoing, Raft};
 use self::rejoin::{Inquiry, Rejoin};
 pub use self::wire::CouncilMessage;
-use self::wire::{Base, Body, Entry, Purpose, RaftMessage};
+use self::wire::{Base, Body, Entry, Position, Purpose, RaftMessage};
 pub(crate) use self::wire::{Progress, Testimony};
 use self::writes::Writes;
 use crate::config::{MAX_ENTRIES, MOST_KEPT_FOR_TIME};
 use crate::io::effects::Effects;
+use crate::state::term::generation;
 use crate::timers::KEPT_ENTRIES_TIME;
-use crate::{Chain, Corruption, File, Halt, Link, Message, Micros, Round, StationId};
+use crate::{Amendment, Chain, Corruption, File, Halt, Link, Message, Micros, Round, StationId};
 
 /// What the council needs to know of the rest of the node.
 pub(crate) struct Circumstances<'a> {
@@ -94,6 +97,13 @@ pub(crate) struct Council {
     nonce: u64,
     /// Whether this is the station's first start in the run, or it has just founded an epoch.
     is_new: bool,
+    /// The latest term that the stations are known to have vouched for, and the floor that goes with it.
+    vouched: (u64, Position),
+    /// Since when it has been waiting for another member to stand.
+    waiting_since: Micros,
+    asked_at: Option<Micros>,
+    /// If it has just founded this council, the amendments that tell everyone so.
+    founding: Vec<Amendment>,
     office: Option<Office>,
     passing: Passing,
     writes: Writes,
@@ -104,7 +114,6 @@ pub(crate) struct Council {
     offered: Option<(StationId, RaftMessage)>,
     /// The last entry that the node has taken.
     delivered: u64,
-    testimony: Testimony,
     /// The round that the disk covered at the last compaction. The next keeps the log back to it.
     retained: Round,
 }
@@ -112,7 +121,7 @@ pub(crate) struct Council {
 fn send(to: StationId, body: Body, effects: &mut Effects) {
     let link = match body {
         // A leader that resigns closes the connections on which its entries queue.
-        Body::Standing { .. } | Body::Resigned { .. } => Link::In(to),
+        Body::Standing { .. } | Body::Canvassed { .. } | Body::Resigned { .. } => Link::In(to),
         // Raft's messages keep to the connection that their sender dialled, and so stay in order.
         _ => Link::Out(to),
     };
@@ -139,6 +148,10 @@ impl Council {
             rejoin: Rejoin::Asking(Inquiry::new(now, nonce)),
             nonce,
             is_new: false,
+            vouched: Default::default(),
+            waiting_since: now,
+            asked_at: None,
+            founding: Vec::new(),
             office: None,
             passing: Passing::default(),
             writes: Writes::new(now),
@@ -146,8 +159,41 @@ impl Council {
             resigned_term: None,
             offered: None,
             delivered,
-            testimony: Testimony::default(),
             retained: round,
+        }
+    }
+
+    /// Founds a council in a `term` that the stations have promised, on the model as of `round`.
+    fn found(
+        now: Micros,
+        (me, nonce): (StationId, u64),
+        (term, round): (u64, Round),
+        founding: Vec<Amendment>,
+        effects: &mut Effects,
+    ) -> Council {
+        let position = Position { term, index: 1 };
+        let records =
+            fresh_log(Base { position, round, voters: vec![me], ..Base::default() }, term, me);
+        effects.replace(File::Council, records.clone());
+        let mut council = Council::new(now, me, nonce, &records, effects);
+        // Nobody else can stand, so it need not wait for its turn.
+        *council.raft.silent_ticks() = usize::from(u16::MAX);
+        Council { rejoin: Rejoin::Done, founding, ..council }
+    }
+
+    /// The amendments that must go in the seal after `chain`, if that is this council's first.
+    fn founding(&self, chain: &Chain) -> &[Amendment] {
+        if generation(chain.term()) < generation(self.raft.last().term) {
+            &self.founding
+        } else {
+            &[]
+        }
+    }
+
+    /// Takes word that a station has applied this seal. If it is in our log, it has committed.
+    fn learn_seal(&mut self, seal: Progress) {
+        if let Some(entry) = self.log().uncommitted_seal(seal) {
+            self.raft.learn_commit(entry);
         }
     }
 
@@ -194,10 +240,7 @@ impl Council {
 
     /// The round that checkpoints must cover before this member can go on.
     pub fn awaited_checkpoint(&self) -> Option<Round> {
-        match &self.rejoin {
-            Rejoin::Asking(inquiry) => inquiry.taking_up,
-            _ => Some(self.offered.as_ref()?.1.base.as_ref()?.round),
-        }
+        Some(self.offered.as_ref()?.1.base.as_ref()?.round)
     }
 
     /// The oldest committed proposal that the node has not taken yet. A majority has it on disk, so it
@@ -246,8 +289,8 @@ impl Council {
     pub fn handle_message(
         &mut self,
         now: Micros,
-        from: StationId,
-        message: CouncilMessage,
+        (from, message): (StationId, CouncilMessage),
+        testimony: Testimony,
         effects: &mut Effects,
     ) {
         if let Some(office) = &mut self.office {
@@ -257,6 +300,7 @@ impl Council {
             Body::Passed { leader, append } => (leader, Body::Raft(append)),
             body => (from, body),
         };
+        let is_replaced = matches!(&body, Body::Raft(one) if self.is_replaced_by(one.term));
         match (body, &mut self.rejoin) {
             (Body::Pass { to, append }, _) => self.handle_pass(from, to, append),
             (Body::Rejoin { nonce, raise_to, committed }, _) => {
@@ -264,7 +308,7 @@ impl Council {
                 self.raft.learn_commit(committed);
                 self.begin_admission(from, nonce);
                 self.passing.passed.remove(&from);
-                send(from, Body::Standing { nonce, standing: self.standing() }, effects);
+                send(from, Body::Standing { nonce, standing: self.standing(testimony) }, effects);
             }
             (Body::Standing { nonce, standing }, Rejoin::Asking(inquiry))
                 if nonce == inquiry.nonce =>
@@ -273,16 +317,20 @@ impl Council {
             }
             (Body::Admit { nonce, barrier }, Rejoin::Asking(inquiry)) if nonce == inquiry.nonce => {
                 self.raft.raise_term(barrier.term);
-                self.rejoin = Rejoin::Behind { floor: barrier, admitted: true, since: now };
+                self.rejoin = Rejoin::Behind { floor: barrier, admitted: true };
             }
+            (Body::Vouched { term, floor }, _) => self.vouched = self.vouched.max((term, floor)),
             (Body::Superseded { term }, _) => self.handle_superseded(now, term),
             (Body::Resigned { term }, _) => self.handle_resignation(now, from, term),
             // The council has gone on without entries that we know as committed. Raft cannot undo those.
             (Body::Raft(message), Rejoin::Behind { .. } | Rejoin::Done)
-                if message.term >= self.raft.term()
-                    && message.positions().any(|one| self.raft.log().is_contradicted_by(one)) =>
+                if is_replaced
+                    || message.term >= self.raft.term()
+                        && message
+                            .positions()
+                            .any(|one| self.raft.log().is_contradicted_by(one)) =>
             {
-                self.restart_log(now, Base::default(), effects);
+                self.drop_log(now, message.term, effects);
             }
             (Body::Raft(message), Rejoin::Behind { .. } | Rejoin::Done) => self.step(from, message),
             _ => {}
@@ -321,7 +369,6 @@ impl Council {
     }
 
     pub fn advance(&mut self, now: Micros, around: &Circumstances, effects: &mut Effects) {
-        self.testimony = around.testimony;
         let timeout = self.election_timeout(now, around);
         if self.awaited_checkpoint().is_some_and(|round| Some(round) <= around.durable)
             && !matches!(self.rejoin, Rejoin::Asking(_))

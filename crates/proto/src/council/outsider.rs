@@ -18,6 +18,10 @@ pub(crate) struct Outsider {
 }
 
 impl Outsider {
+    pub(super) fn standing(&self, testimony: Testimony) -> Standing {
+        Standing { led: false, testimony, ..self.standing.clone() }
+    }
+
     /// Answers a member that is rejoining. We take no part in any term, so any counts as raised.
     pub fn answer(
         &self,
@@ -27,8 +31,7 @@ impl Outsider {
         effects: &mut Effects,
     ) {
         if let Body::Rejoin { nonce, raise_to, .. } = message.0 {
-            let standing =
-                Standing { term: raise_to, led: false, testimony, ..self.standing.clone() };
+            let standing = Standing { term: raise_to, ..self.standing(testimony) };
             send(from, Body::Standing { nonce, standing }, effects);
         }
     }
@@ -37,7 +40,7 @@ impl Outsider {
 impl Council {
     /// Gives up the seat. The entries stay, since a later seat may need them to rebuild the model.
     pub fn leave(self, effects: &mut Effects) -> Outsider {
-        let standing = self.standing();
+        let standing = self.standing(Testimony::default());
         let records = self.log().rewrite(effects);
         Outsider { records, standing }
     }

@@ -7,11 +7,8 @@
 use bytes::Bytes;
 
 use crate::io::effects::Effects;
-use crate::state::seal::TERM_LEAP;
+use crate::state::term::MAX_TERM;
 use crate::{File, Halt, Ticket, encode};
-
-/// A station that asks for a later term than this, or claims one, is lying.
-pub(super) const MAX_TERM: u64 = TERM_LEAP << 20;
 
 /// Each promise is an epoch and a term, since each epoch starts its terms afresh.
 #[derive(Default)]

@@ -9,11 +9,15 @@ use crate::{Metadata, Round, StationId};
 
 #[derive(Default)]
 pub(crate) struct Quorum {
-    inside: Vec<StationId>,
     /// The fastest link first.
     outside: Vec<StationId>,
-    /// Those of them that are not absent. While that changes there are two lists, and each must agree.
-    counted: Vec<Vec<StationId>>,
+    /// Those that are not absent, inside the council and outside. While that changes there are two counts, and
+    /// each must agree. A seat makes no station count, or a council that was cut off could make up a majority.
+    counted: Vec<[Vec<StationId>; 2]>,
+}
+
+fn count(ids: &[StationId], test: impl Fn(StationId) -> bool) -> usize {
+    ids.iter().filter(|id| test(**id)).count()
 }
 
 impl Quorum {
@@ -30,9 +34,10 @@ impl Quorum {
         absent: impl IntoIterator<Item = &'a BTreeSet<StationId>>,
     ) -> Quorum {
         let without = |absent: &BTreeSet<_>| {
-            outside.iter().copied().filter(|id| !absent.contains(id)).collect()
+            [&inside, &outside]
+                .map(|ids| ids.iter().copied().filter(|id| !absent.contains(id)).collect())
         };
-        Quorum { counted: absent.into_iter().map(without).collect(), inside, outside }
+        Quorum { counted: absent.into_iter().map(without).collect(), outside }
     }
 
     pub fn outside(&self) -> &[StationId] {
@@ -41,7 +46,7 @@ impl Quorum {
 
     /// Whether no station outside the council counts, or soon will.
     pub fn is_council_alone(&self) -> bool {
-        self.counted.iter().any(Vec::is_empty)
+        self.counted.iter().any(|[_, others]| others.is_empty())
     }
 
     /// How many of so many `others` outside the council must have a stable seal. In all but a small run,
@@ -52,26 +57,25 @@ impl Quorum {
 
     fn is_met(
         &self,
-        needed_outside: impl Fn(usize) -> usize,
+        needed_outside: impl Fn(usize, usize) -> usize,
         counts: impl Fn(StationId) -> bool,
     ) -> bool {
-        let count = |ids: &[StationId]| ids.iter().filter(|id| counts(**id)).count();
-        self.counted.iter().all(|others| {
-            let outside = count(others);
-            outside >= needed_outside(others.len())
-                && 2 * (outside + count(&self.inside)) > self.inside.len() + others.len()
+        self.counted.iter().all(|[seats, others]| {
+            let outside = count(others, &counts);
+            outside >= needed_outside(seats.len(), others.len())
+                && 2 * (outside + count(seats, &counts)) > seats.len() + others.len()
         })
     }
 
     /// Whether a seal is stable, given who has it on disk.
     pub fn is_stable(&self, holds: impl Fn(StationId) -> bool) -> bool {
-        self.is_met(|others| self.holders_outside(others), holds)
+        self.is_met(|_, others| self.holders_outside(others), holds)
     }
 
     /// The newest stable round, given how far each station's disk has come.
     pub fn stable_round(&self, durable: impl Fn(StationId) -> Round) -> Round {
         let mut rounds: Vec<_> =
-            self.inside.iter().chain(&self.outside).map(|id| durable(*id)).collect();
+            self.counted.iter().flatten().flatten().map(|id| durable(*id)).collect();
         rounds.sort_unstable();
         rounds.dedup();
         let stable = rounds.partition_point(|round| self.is_stable(|id| durable(id) >= *round));
@@ -80,13 +84,27 @@ impl Quorum {
 
     /// Whether those who vouch include a holder of every stable seal.
     pub fn is_vouched(&self, vouches: impl Fn(StationId) -> bool) -> bool {
-        let needed_outside = |others: usize| {
-            let majority = (self.inside.len() + others) / 2 + 1;
-            let holders =
-                self.holders_outside(others).max(majority.saturating_sub(self.inside.len()));
+        let needed_outside = |seats: usize, others: usize| {
+            let majority = (seats + others) / 2 + 1;
+            let holders = self.holders_outside(others).max(majority.saturating_sub(seats));
             (others + 1 - holders.max(1)).min(others)
         };
         self.is_met(needed_outside, vouches)
+    }
+
+    /// Whether a stable seal could be with none but the stations that do not vouch, because some that do have
+    /// forgotten it. Of each of those, `is_sure` says whether its disk is known not to be old.
+    ///
+    /// One in six of all may have lost theirs. If every station vouches, there is nobody left to wait for.
+    pub fn may_be_forgotten(&self, is_sure: impl Fn(StationId) -> Option<bool>) -> bool {
+        self.counted.iter().any(|[seats, others]| {
+            let (all, both) = (seats.len() + others.len(), [&seats[..], others].concat());
+            let silent = |ids| count(ids, |id| is_sure(id).is_none());
+            let lost = |ids| count(ids, |id| is_sure(id) == Some(false)).min((all / 6).max(1));
+            silent(&both) > 0
+                && 2 * (silent(&both) + lost(&both)) > all
+                && silent(others) + lost(others) >= self.holders_outside(others.len())
+        })
     }
 
     /// The stations to leave out of the count from now on: those outside the council that are `away`.
@@ -138,6 +156,14 @@ mod tests {
         assert_eq!(verdicts(&[0, 1, 5, 6]), [true, false, false]);
         assert_eq!(verdicts(&[0, 1, 3]), [false, false, true]);
         assert_eq!(verdicts(&[0, 1, 3, 4]), [true; 3]);
+    }
+
+    #[test]
+    fn a_seat_does_not_make_an_absent_station_count() {
+        let ids = |range: std::ops::Range<u32>| range.map(StationId).collect::<Vec<_>>();
+        let quorum = Quorum::of(ids(0..3), ids(3..7), [&BTreeSet::from_iter(ids(0..2))]);
+        assert!(!quorum.is_stable(|id| [0, 1, 3, 4].contains(&id.0)));
+        assert!(quorum.is_stable(|id| [2, 3, 4].contains(&id.0)));
     }
 
     #[test]

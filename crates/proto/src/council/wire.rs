@@ -5,7 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use super::raft::Kind;
 use crate::state::replay::Proposal;
-use crate::{Micros, Round, StationId};
+use crate::state::term::generation;
+use crate::{Certificate, Chain, Micros, Round, StationId};
 
 /// A message between members of the council.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -50,6 +51,24 @@ pub(super) enum Body {
         leader: StationId,
         append: RaftMessage,
     },
+    /// From a member: the stations have vouched, in the ballot of `term`, for any log that reaches `floor`.
+    Vouched {
+        term: u64,
+        floor: Position,
+    },
+    /// From any trusted station that has long had no leader. It would found a council in `term`, unless
+    /// that is zero.
+    Canvass {
+        nonce: u64,
+        term: u64,
+        /// Whether it could, as things are. If not, it only looks for a model or a leader.
+        is_fit: bool,
+    },
+    /// The answer to that, with the sender's word for a founder that has never had a seat.
+    Canvassed {
+        nonce: u64,
+        answer: Box<(Standing, Option<Certificate>)>,
+    },
 }
 
 /// A place in the log. A later term outranks a higher index.
@@ -82,12 +101,16 @@ pub(super) struct Standing {
 pub(crate) struct Testimony {
     /// How far its metadata and its model have come.
     pub sealed: Progress,
-    /// The newest round that it knows to be stable.
-    pub stable: Round,
+    /// The newest seal that it knows to be stable, even if it has no model to show for it.
+    pub stable: Progress,
     /// No seal that its model has had, after this one, has changed which stations count.
     pub recounted: Progress,
     /// The term that it has promised on disk.
     pub promised: u64,
+    /// Whether it leads, or has a way to a leader. If so, it promises nothing.
+    pub has_leader: bool,
+    /// Whether it has caught up with a leader since it started, and has a model. If not, it may have lost seals.
+    pub is_sure: bool,
 }
 
 /// How far a history goes: the term of its last seal, and that seal's round. A later term outranks a
@@ -149,6 +172,30 @@ pub(super) struct RaftMessage {
     pub sent_at: Option<Micros>,
 }
 
+impl Standing {
+    /// Whether this log goes as far as a history that ends at `progress`.
+    pub fn covers(&self, progress: Progress) -> bool {
+        self.last
+            .is_some_and(|last| Progress { term: last.term, round: self.logged }.includes(progress))
+    }
+
+    /// The council that this log is of.
+    pub fn generation(&self) -> u64 {
+        self.last.map_or(0, |last| generation(last.term))
+    }
+}
+
+impl Progress {
+    /// Whether a history that ends here has the `stable` seal. One of an earlier term may be longer, and lack it.
+    pub fn includes(self, stable: Progress) -> bool {
+        self.term >= stable.term && self.round >= stable.round
+    }
+
+    pub fn of(chain: &Chain) -> Progress {
+        Progress { term: chain.term(), round: chain.round() }
+    }
+}
+
 impl RaftMessage {
     /// Whether no bit has flipped in the proposals that it carries.
     pub fn is_intact(&self) -> bool {
@@ -184,15 +231,9 @@ impl CouncilMessage {
     /// The term that the sender wants promised, if it has found no leader.
     pub(crate) fn asks_for_promise(&self) -> Option<u64> {
         match self.0 {
-            Body::Rejoin { raise_to: term @ 1.., .. } => Some(term),
-            _ => None,
-        }
-    }
-
-    /// How far the sender has come, if this answers an inquiry.
-    pub(crate) fn progress(&self) -> Option<Progress> {
-        match &self.0 {
-            Body::Standing { standing, .. } => Some(standing.testimony.sealed),
+            Body::Rejoin { raise_to: term @ 1.., .. } | Body::Canvass { term: term @ 1.., .. } => {
+                Some(term)
+            }
             _ => None,
         }
     }

@@ -1,17 +1,17 @@
-//! What the other stations say of the run's progress, to a member that has found no leader.
+//! What the other stations say of the run's progress, to one that has found no leader.
 //!
 //! Any number of the members' disks may be old, so their logs prove nothing by themselves. But a stable
 //! seal is on the disks of most of the stations that may relay. Once most of those have vouched that
 //! they have nothing newer than we do, we have every stable seal. No timeout stands in for that.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use super::promise::MAX_TERM;
 use super::quorum::Quorum;
-use super::wire::{Progress, Testimony};
+use super::wire::{Progress, Standing, Testimony};
 use crate::config::{DONORS, FIRST_WITNESSES, WITNESSES_AT_ONCE};
+use crate::state::term::{MAX_TERM, generation};
 use crate::timers::WITNESS_TURN;
-use crate::{Metadata, Micros, Round, StationId};
+use crate::{Chain, Metadata, Micros, StationId};
 
 #[derive(Default)]
 pub(super) struct Witnesses {
@@ -46,8 +46,20 @@ impl Witnesses {
         self.testimony.clear();
     }
 
-    pub fn are_none(&self) -> bool {
-        self.quorum.is_council_alone()
+    pub fn get(&self, id: StationId) -> Option<&Testimony> {
+        self.testimony.get(&id)
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = &Testimony> {
+        self.testimony.values()
+    }
+
+    pub fn heard(&self) -> impl Iterator<Item = StationId> {
+        self.testimony.keys().copied()
+    }
+
+    pub fn have_all_answered(&self) -> bool {
+        self.quorum.outside().iter().all(|id| self.testimony.contains_key(id))
     }
 
     /// Those to ask now, out of `all` or of the first few: any that has not promised `term` yet.
@@ -60,47 +72,127 @@ impl Witnesses {
         [in_turn(now, syncing, WITNESSES_AT_ONCE), in_turn(now, silent, WITNESSES_AT_ONCE)].concat()
     }
 
-    fn sealed(&self) -> impl Iterator<Item = Progress> {
-        self.testimony.values().map(|one| one.sealed)
+    /// A few from all over the roster, and others in each turn.
+    pub fn sample(&self, now: Micros) -> Vec<StationId> {
+        let stride = self.quorum.outside().len().div_ceil(FIRST_WITNESSES).max(1);
+        let first = (now / WITNESS_TURN).unsigned_abs() as usize % stride;
+        self.quorum.outside().iter().copied().skip(first).step_by(stride).collect()
     }
 
-    /// The newest of what has been said that passes `test`.
-    pub fn newest(&self, test: impl Fn(&Progress) -> bool) -> Option<Progress> {
-        self.sealed().filter(test).max()
+    /// The newest seal that any has.
+    pub fn newest(&self) -> Progress {
+        self.all().map(|one| one.sealed).max().unwrap_or_default()
     }
 
     /// The latest term that any has promised.
     pub fn promised(&self) -> u64 {
-        self.testimony.values().map(|one| one.promised).max().unwrap_or(0)
+        self.all().map(|one| one.promised).max().unwrap_or(0)
     }
 
-    /// The newest round that any knows to be stable, even if it has no model to show for it.
-    pub fn stable(&self) -> Round {
-        self.testimony.values().map(|one| one.stable).max().unwrap_or_default()
+    /// Whether none has made a promise to a later council than the one whose `log` this is.
+    pub fn are_loyal_to(&self, log: &Standing) -> bool {
+        generation(self.promised()) <= log.generation()
     }
 
-    /// The last change to who counts that any knows of.
-    pub fn recounted(&self) -> Progress {
-        self.testimony.values().map(|one| one.recounted).max().unwrap_or_default()
+    /// Some of the stations that pass `test`.
+    pub fn donors(&self, now: Micros, test: impl Fn(&Testimony) -> bool) -> Vec<StationId> {
+        let passing = self.testimony.iter().filter(|(_, theirs)| test(theirs));
+        in_turn(now, passing.map(|(id, _)| *id).collect(), DONORS)
     }
 
-    /// Some of the stations that have come as far as `progress`.
-    pub fn donors(&self, now: Micros, progress: Progress) -> Vec<StationId> {
-        let far_enough = self.testimony.iter().filter(|(_, theirs)| theirs.sealed >= progress);
-        in_turn(now, far_enough.map(|(id, _)| *id).collect(), DONORS)
+    /// Whether those that pass `test` include a holder of every stable seal, and of every term that was vouched for.
+    pub fn vouch(&self, test: impl Fn(&Testimony) -> bool) -> bool {
+        self.quorum.is_vouched(|id| self.get(id).is_some_and(&test))
     }
 
-    /// Whether so many have answered that one of them knows of every term that was vouched for.
-    pub fn have_answered(&self) -> bool {
-        self.quorum.is_vouched(|id| self.testimony.contains_key(&id))
+    /// Whether they could make a seal stable.
+    pub fn would_hold(&self, test: impl Fn(&Testimony) -> bool) -> bool {
+        self.quorum.is_stable(|id| self.get(id).is_some_and(&test))
     }
 
-    /// Whether enough stations have promised `term`, and have nothing newer than `progress`. We count them
-    /// by metadata that goes as far as `ours`, so they must know of no later change to who counts.
-    pub fn vouch_for(&self, term: u64, progress: Progress, ours: Progress) -> bool {
-        let vouches = |one: &Testimony| {
-            one.promised >= term && one.sealed <= progress && one.recounted <= ours
+    /// Whether a stable seal could be with the other stations alone, because some of these have lost it.
+    pub fn may_have_forgotten(&self, test: impl Fn(&Testimony) -> bool) -> bool {
+        self.quorum.may_be_forgotten(|id| Some(self.get(id).filter(|one| test(one))?.is_sure))
+    }
+}
+
+/// What the members say of their logs, and when each last did.
+#[derive(Default)]
+pub(super) struct Logs(BTreeMap<StationId, (Standing, Micros)>);
+
+impl Logs {
+    pub fn note(&mut self, now: Micros, from: StationId, standing: Standing) {
+        if standing.term < MAX_TERM {
+            self.0.insert(from, (standing, now));
+        }
+    }
+
+    pub fn forget_before(&mut self, time: Micros) {
+        self.0.retain(|_, (_, at)| *at >= time);
+    }
+
+    pub fn on_pause(&mut self, length: Micros) {
+        self.0.values_mut().for_each(|(_, at)| *at += length);
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = &Standing> {
+        self.0.values().map(|(standing, _)| standing)
+    }
+
+    fn get(&self, id: StationId) -> Option<&Standing> {
+        self.0.get(&id).map(|(standing, _)| standing)
+    }
+
+    pub fn heard_at(&self, id: StationId) -> Option<Micros> {
+        self.0.get(&id).map(|(_, at)| *at)
+    }
+
+    pub fn has(&self, id: StationId) -> bool {
+        self.0.contains_key(&id)
+    }
+
+    pub fn any(&self, test: impl FnMut(&Standing) -> bool) -> bool {
+        self.all().any(test)
+    }
+
+    /// The latest term that any is in.
+    pub fn term(&self) -> u64 {
+        self.all().map(|standing| standing.term).max().unwrap_or(0)
+    }
+
+    /// The voters according to whoever knows most. Metadata that goes beyond every log knows better.
+    pub fn voters(&self, chain: &Chain) -> Vec<StationId> {
+        match self.any(|standing| standing.covers(Progress::of(chain))) {
+            true => self.latest_voters(),
+            false => chain.metadata().council.clone(),
+        }
+    }
+
+    /// Two voters may have been joined by a third without the one knowing, and a majority of three
+    /// shares only one disk with them. Any larger council shares two with the next.
+    pub fn latest_voters(&self) -> Vec<StationId> {
+        let latest = self.all().map(|standing| &standing.voters).max();
+        let voters = latest.map_or(&[][..], |(_, voters)| voters);
+        let longest = self.all().max_by_key(|standing| standing.last);
+        let is_known = |id: &&StationId| {
+            voters.iter().filter_map(|voter| self.get(*voter)).any(|one| one.proposed.contains(id))
         };
-        self.quorum.is_vouched(|id| self.testimony.get(&id).is_some_and(vouches))
+        let joining = longest.filter(|_| voters.len() == 2).map(|standing| &standing.proposed);
+        let all: BTreeSet<_> =
+            voters.iter().chain(joining.into_iter().flatten().filter(is_known)).collect();
+        all.into_iter().copied().collect()
+    }
+
+    /// The highest log of the `voters` that have entered `term`, if it has every committed seal though one
+    /// disk is old. That takes all their answers, or a majority plus one once we `have_waited` for the rest.
+    pub fn highest(&self, voters: &[StationId], term: u64, have_waited: bool) -> Option<&Standing> {
+        let counts = |one: &&Standing| !one.led && (one.last.is_none() || one.term >= term);
+        let answers = || voters.iter().filter_map(|id| self.get(*id)).filter(counts);
+        let highest = answers().max_by_key(|standing| standing.last)?;
+        let is_log =
+            |one: &&Standing| one.last.is_some() && one.generation() == highest.generation();
+        let (logs, majority) = (answers().filter(is_log).count(), voters.len() / 2 + 1);
+        let suffices = answers().count() == voters.len() && logs >= majority;
+        (suffices || logs > majority && have_waited).then_some(highest)
     }
 }

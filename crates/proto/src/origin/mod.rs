@@ -65,6 +65,10 @@ impl Origin {
     }
 
     /// Whether this station has never run before.
+    pub fn has_caught_up(&self, chain: &Chain) -> bool {
+        self.fence.has_caught_up(chain)
+    }
+
     pub fn is_first_start(&self) -> bool {
         self.fence.is_first_start()
     }

@@ -13,7 +13,7 @@ use crate::{Round, Seal, StationId};
 /// The part of the metadata that says who is left out of the count.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Absent {
-    /// The stations. One that has a seat on the council counts all the same.
+    /// The stations. One that the operator has just added, or come to trust, starts among them.
     pub stations: BTreeSet<StationId>,
     /// The set that takes their place once this round is stable.
     pub next: Option<(Round, BTreeSet<StationId>)>,
@@ -39,6 +39,12 @@ impl Absent {
             self.stations = stations;
             self.note_change(seal);
         }
+    }
+
+    /// Leaves a new relay out until a change brings it in. Many at once could make a majority by themselves.
+    pub(crate) fn welcome(&mut self, station: StationId) {
+        self.stations.insert(station);
+        self.next.iter_mut().for_each(|(_, next)| _ = next.insert(station));
     }
 
     pub(crate) fn note_change(&mut self, seal: &Seal) {

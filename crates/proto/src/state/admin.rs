@@ -85,6 +85,8 @@ pub struct AdminState {
     pub signature: Option<CommandSignature>,
     /// The last epoch at whose founding the operator accepted a loss.
     pub loss_accepted_in: u32,
+    /// The round at which the operator founded this epoch.
+    pub founded_at: Round,
     /// Members of the council whose new entries wait until they have given up their seats.
     pub leaving: BTreeMap<StationId, Station>,
     /// The end of training, if the operator has set one in place of the planned one.
@@ -273,7 +275,7 @@ impl Metadata {
             Change::Refound { founder, accepts_loss } => {
                 self.council = vec![*founder];
                 // Each epoch starts its terms afresh.
-                self.absent.changed_in = Default::default();
+                (self.absent.changed_in, self.stable_term) = Default::default();
                 if *accepts_loss {
                     self.admin.loss_accepted_in = command.signature.epoch;
                 }
@@ -312,6 +314,7 @@ impl SealedMetadata {
         let mut metadata = self.metadata.clone();
         let change = Change::Refound { founder, accepts_loss };
         metadata.obey(&AdminCommand::sign(change, &metadata, operator)?);
+        metadata.admin.founded_at = self.seal.round;
         let certificate = Certificate::sign(
             metadata.admin.run,
             &metadata.roster.0[founder.index()].key,

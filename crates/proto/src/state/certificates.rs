@@ -2,17 +2,18 @@
 //!
 //! A station that has been away may know none of the present members. So the leader that first seats a
 //! station signs a certificate for it, and the certificates lead back from any member to the founders.
+//! A station that founds a new council has no such leader, and is *seconded* by one that vouches for it.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Amendment, Digest, Keys, Metadata, PublicKey, Roster, Signature, StationId};
+use crate::{Amendment, Chain, Digest, Keys, Metadata, PublicKey, Roster, Signature, StationId};
 
 /// Somebody's word that a station was given a seat.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Certificate {
-    /// The leader at the time, or none for the operator.
+    /// The leader at the time, a seconder, or none for the operator.
     by: Option<StationId>,
     signature: Signature,
 }
@@ -25,7 +26,23 @@ fn digest(run: Digest, seated: &PublicKey) -> Digest {
     Digest::of(&("seated", run, seated))
 }
 
+fn seconding(run: Digest, founder: &PublicKey) -> Digest {
+    Digest::of(&("seconded", run, founder))
+}
+
 impl Certificate {
+    /// The word of `by`, which has no leader, for a `founder` that has never had a seat.
+    pub(crate) fn second(
+        chain: &Chain,
+        founder: StationId,
+        by: StationId,
+        keys: &dyn Keys,
+    ) -> Option<Certificate> {
+        let digest = seconding(chain.metadata().admin.run, &chain.roster().get(founder)?.key);
+        let is_needed = !chain.metadata().certificates.contains_key(&founder);
+        is_needed.then(|| Certificate { by: Some(by), signature: keys.sign(&digest) })
+    }
+
     /// A certificate for the holder of `seated`. The `keys` are those of `by`, or else the operator's.
     pub(crate) fn sign(
         run: Digest,
@@ -56,8 +73,8 @@ pub(crate) fn for_newcomers(
     seats.iter().filter(|id| !metadata.certificates.contains_key(id)).filter_map(vouch).collect()
 }
 
-/// Whether `certificates` lead from `station` to the operator, or to one that `known` says has sat.
-/// The keys come from `roster`, which must have been checked.
+/// Whether `certificates` lead from `station` to the operator, to a seconder, or to one that `known` says
+/// has sat. The keys come from `roster`, which must have been checked.
 pub(crate) fn has_sat(
     mut station: StationId,
     (certificates, roster): (&Certificates, &Roster),
@@ -72,11 +89,11 @@ pub(crate) fn has_sat(
         }
         let Some(Certificate { by, signature }) = certificates.get(&station) else { return false };
         let signer = by.map_or(known.admin.operator, key);
-        let both = signer.zip(key(station));
-        if !both.is_some_and(|(signer, seated)| {
-            keys.verify(&signer, &digest(known.admin.run, &seated), signature)
-        }) {
-            return false;
+        let Some((signer, seated)) = signer.zip(key(station)) else { return false };
+        if !keys.verify(&signer, &digest(known.admin.run, &seated), signature) {
+            let is_trusted = |id| roster.is_trusted(id) || known.roster.is_trusted(id);
+            return by.is_some_and(|by| by != station && is_trusted(by) && is_trusted(station))
+                && keys.verify(&signer, &seconding(known.admin.run, &seated), signature);
         }
         let Some(by) = by else { return true };
         station = *by;

@@ -7,6 +7,8 @@ use relaywood_optim::Progress;
 use serde::{Deserialize, Serialize};
 
 use crate::config::{LEAF_SPANS, MAX_LEAF_SPANS, MAX_WINDOW, MS_PER_LEAF_SPAN};
+use crate::state::certificates::has_sat;
+use crate::state::term::generation;
 use crate::{
     Absent, AdminState, Amendment, Certificate, Certificates, Change, Corruption, Digest, Entry,
     Genesis, Keys, Layout, Ledger, Quarantines, Rejection, Roster, Round, RoundParams, Seal,
@@ -46,6 +48,8 @@ pub struct Metadata {
     pub certificates: Certificates,
     /// Trusted stations that the run no longer waits for.
     pub absent: Absent,
+    /// The term of the newest stable seal. A round alone does not say which history it is of.
+    pub stable_term: u64,
     /// Stations that the plan keeps as leaves for now.
     pub demoted: BTreeSet<StationId>,
     /// Stations whose parcels are dropped for now, or have been before.
@@ -87,6 +91,7 @@ impl Chain {
             council: genesis.council.clone(),
             certificates: genesis.council.iter().map(|id| (*id, Certificate::default())).collect(),
             absent: Absent::default(),
+            stable_term: 0,
             demoted: BTreeSet::new(),
             quarantines: Quarantines::default(),
             round_params: Vec::new(),
@@ -299,7 +304,7 @@ impl Chain {
         if seal.round != self.round() + 1 || seal.previous != self.head_digest {
             return Err(Rejection::Mismatch("the seal before it"));
         }
-        if !self.metadata.council.contains(&seal.signer) {
+        if !self.metadata.council.contains(&seal.signer) && !self.is_founded_by(seal, keys) {
             return Err(Rejection::Forbidden("a seal from outside the council"));
         }
         self.check_signature(seal, keys)?;
@@ -320,6 +325,17 @@ impl Chain {
             return Err(Rejection::Forbidden("a seal that names a sealed update"));
         }
         Ok(manifest)
+    }
+
+    /// Whether `seal` is the first of a new council, whose founder has had a seat or has been seconded.
+    fn is_founded_by(&self, seal: &Seal, keys: &dyn Keys) -> bool {
+        let certificates = seal.amendments.iter().filter_map(|amendment| match amendment {
+            Amendment::Vouch(station, certificate) => Some((*station, *certificate)),
+            _ => None,
+        });
+        generation(seal.term) > generation(self.term())
+            && self.roster().may_relay(seal.signer)
+            && has_sat(seal.signer, (&certificates.collect(), self.roster()), &self.metadata, keys)
     }
 
     /// The chain after a seal that [`check_next`](Self::check_next) has passed.
@@ -353,6 +369,10 @@ impl Chain {
     fn enter(&mut self, seal: &Seal, manifest: &[Entry]) {
         // Nobody has offered beyond the old horizon, so changes that affect offers start there.
         let offered_up_to = self.horizon().max(seal.round);
+        // A leader counts only seals of its own term.
+        if seal.stable > self.stable() {
+            self.metadata.stable_term = seal.term;
+        }
         let metadata = &mut self.metadata;
         manifest.iter().for_each(|entry| metadata.ledger.record(seal.round, *entry));
         let mark = &mut metadata.marks[self.layout.fragment_of(seal.round).index()];
@@ -412,6 +432,8 @@ impl Chain {
         if !Arc::ptr_eq(&roster, &metadata.roster) && !roster.relays().eq(metadata.roster.relays())
         {
             metadata.absent.note_change(seal);
+            let newcomers = metadata.roster.relays().filter(|id| !roster.may_relay(*id));
+            newcomers.for_each(|id| metadata.absent.welcome(id));
         }
         while metadata.round_params.get(1).is_some_and(|(first, _)| *first <= seal.round + 1) {
             metadata.round_params.remove(0);

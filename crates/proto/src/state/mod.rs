@@ -21,5 +21,6 @@ pub(crate) mod roster;
 pub(crate) mod seal;
 pub(crate) mod seal_log;
 pub(crate) mod storage;
+pub(crate) mod term;
 pub(crate) mod update;
 pub(crate) mod version;

@@ -11,10 +11,6 @@ use crate::{
     StationId,
 };
 
-/// A council that has had no leader since a restart raises its term to a multiple of this. It is more
-/// round parameters than any failing election goes through.
-pub(crate) const TERM_LEAP: u64 = 1 << 20;
-
 /// A change to how the run is organised. It is made by a seal, so every station makes it at the
 /// same round.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -141,7 +137,7 @@ impl Seal {
     /// The ballot, as Paxos would call it. It changes only when the council has had to ask the other
     /// stations how far the run has come. Raft keeps the seals of one ballot in one history.
     pub(crate) fn ballot(&self) -> u64 {
-        self.term / TERM_LEAP
+        super::term::ballot(self.term)
     }
 
     /// The stride, if this round is on the way back to a checkpoint.

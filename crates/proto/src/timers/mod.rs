@@ -71,10 +71,15 @@ pub(crate) const DRAIN_WAIT: Micros = 40 * SECOND;
 pub(crate) const SCRUB_EVERY: Micros = 250 * MS;
 /// How long the last witnesses are waited for. They may have seals that would otherwise be abandoned.
 pub(crate) const WITNESS_WAIT: Micros = 3 * SECOND / 2;
-/// How long a restarted member waits for more than a bare majority of the council. An absent member may
-/// have the only copy of seals that are not stable yet.
-pub(crate) const BARE_MAJORITY_WAIT: Micros = 5 * SECOND;
-/// How long a station that claims newer seals has to produce them, if enough others vouch without it.
+/// How long a trusted station goes without a leader before it asks the others how far they have come.
+pub(crate) const TAKEOVER_AFTER: Micros = 2 * SECOND;
+/// The sixteenth in line to ask waits this much longer than the first.
+pub(crate) const CANVASS_TURN: Micros = 3 * SECOND / 2;
+/// The time between its questions.
+pub(crate) const CANVASS_INTERVAL: Micros = 200 * MS;
+/// How long it waits for stations that do not answer. They may have the only copy of seals that are not stable yet.
+pub(crate) const SILENCE: Micros = 5 * SECOND;
+/// How long it waits for a council that looks able to go on, or for a station to produce the seals that it claims.
 pub(crate) const CLAIM_PATIENCE: Micros = 20 * SECOND;
 /// How long a station keeps abandoned seals while the history that replaced them is not stable.
 pub(crate) const SPLIT_PATIENCE: Micros = 5 * SECOND;

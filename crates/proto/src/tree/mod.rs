@@ -19,7 +19,7 @@ use self::processor::Processor;
 use self::rebalancer::Rebalancer;
 use self::uplink::{Move, Situation, Uplink};
 use crate::config::{MAX_DEPTH, QUEUEING_SHARE};
-use crate::council::{Council, Members, TreePolicy};
+use crate::council::{Consensus, Council, Members, TreePolicy};
 use crate::guard::Guard;
 use crate::io::context::{Context, Place};
 use crate::origin::Origin;
@@ -323,17 +323,17 @@ impl Tree {
         self.links.handle_heartbeat(cx.now, peer, heartbeat, round);
     }
 
-    /// Keeps in touch with the council, if this station has a `seat` on it, and says how its links are.
+    /// Keeps in touch with the council, if this station has a seat on it, and says how its links are.
     pub fn watch_council(
         &mut self,
         cx: &Context,
         chain: &Chain,
-        seat: Option<&Council>,
+        consensus: &Consensus,
         place: Place,
     ) -> Option<Members> {
-        self.uplink.donors.clear();
-        let (council, roster, now) = (seat?, chain.roster(), cx.now);
-        self.uplink.donors.extend(council.donors());
+        self.uplink.donors = consensus.donors(cx.now, place.parent.is_none()).collect();
+        consensus.witnesses().for_each(|id| self.links.want(cx.now, id, 10 * PING_INTERVAL));
+        let (council, roster, now) = (consensus.seat()?, chain.roster(), cx.now);
         // A member that is busy while most others are idle has a slow processor, and not a heavy task.
         let is_at_ease =
             |id: &&StationId| self.links.answer(**id).is_some_and(|a| a.heartbeat.at_ease);
@@ -368,7 +368,6 @@ impl Tree {
             );
             round_trips.extend(self.links.round_trip(peer));
         }
-        council.witnesses().iter().for_each(|id| self.links.want(now, *id, 2 * PING_INTERVAL));
         round_trips.sort_unstable();
         let usual = round_trips.get(round_trips.len() * 2 / 3);
         let round_trip =

@@ -83,6 +83,14 @@ pub fn is_united(world: &World) -> Checked {
     Ok(())
 }
 
+/// No station that runs is still on a history that the run has left.
+pub fn has_one_history(world: &World) -> Checked {
+    for (id, node) in world.nodes() {
+        require!(!world.record().is_astray(node), "station {id} keeps its abandoned seals");
+    }
+    Ok(())
+}
+
 /// Every member of the council that runs can vote again.
 pub fn has_whole_council(world: &World) -> Checked {
     for &member in world.record().council() {

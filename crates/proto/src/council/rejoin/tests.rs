@@ -1,5 +1,5 @@
 use super::*;
-use crate::council::Testimony;
+use crate::Round;
 
 fn floor_from(logs: &[Option<u64>], voters: u32) -> Option<u64> {
     floor_with(logs, voters, |_| {})
@@ -18,13 +18,10 @@ fn floor_with(logs: &[Option<u64>], voters: u32, amend: fn(&mut Testimony)) -> O
             amend(&mut standing.testimony);
             inquiry.note(10, *id, standing);
         }
-        inquiry.review(10, &voters, Progress::default(), (5, true))
+        inquiry.review(10, &voters, Progress::default(), 5)
     };
     assert_eq!(ask(), None, "no floor is taken before the terms are raised");
-    match ask()? {
-        Finding::Floor(floor) => Some(floor.index),
-        Finding::Forgotten => None,
-    }
+    ask().map(|floor| floor.index)
 }
 
 #[test]
@@ -40,7 +37,8 @@ fn a_station_vouches_only_once_its_promise_is_on_disk() {
 
 #[test]
 fn no_log_will_do_that_lacks_a_round_which_is_known_to_be_stable() {
-    assert_eq!(floor_with(&[Some(9); 3], 3, |testimony| testimony.stable = Round(1)), None);
+    assert_eq!(floor_with(&[Some(9); 3], 3, |testimony| testimony.stable.round = Round(1)), None);
+    assert_eq!(floor_with(&[Some(9); 3], 3, |testimony| testimony.stable.term = 2), None);
 }
 
 #[test]
@@ -57,13 +55,13 @@ fn two_voters_count_a_third_that_one_of_their_logs_would_add() {
         let standing = Standing { last, voters, proposed: ids(proposed), ..Standing::default() };
         inquiry.note(0, StationId(id), standing);
     }
-    assert_eq!(inquiry.latest_voters(), ids(3));
+    assert_eq!(inquiry.logs.latest_voters(), ids(3));
 }
 
 #[test]
 fn a_member_below_its_floor_votes_for_no_log_that_is_too() {
     let at = |index| Position { term: 1, index };
-    let behind = |admitted| Rejoin::Behind { floor: at(9), admitted, since: 0 };
+    let behind = |admitted| Rejoin::Behind { floor: at(9), admitted };
     assert_eq!([8, 9].map(|index| behind(false).may_vote_for(at(index))), [false, true]);
     assert!(!behind(true).may_vote_for(at(9)));
 }

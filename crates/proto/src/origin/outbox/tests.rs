@@ -1,7 +1,7 @@
 use super::*;
 use crate::Output;
 use crate::state::fixtures::{ROUND_PARAMS, chain_at, entry, follow, open_chain};
-use crate::state::seal::TERM_LEAP;
+use crate::state::term::TERM_LEAP;
 
 struct Origin {
     outbox: Outbox,

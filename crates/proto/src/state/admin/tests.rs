@@ -156,6 +156,19 @@ fn metadata_is_believed_only_from_a_signer_whose_certificates_lead_back_to_a_mem
 }
 
 #[test]
+fn a_founder_that_has_never_had_a_seat_is_believed_if_another_trusted_station_seconds_it() {
+    let mut metadata = after(founded(), Change::Add(vec![station(4)]));
+    let seal = sealed_metadata(metadata.clone(), 0).seal;
+    let chain = Chain::resume(crate::Layout::new(&[[8, 1]], 1), seal, metadata.clone()).unwrap();
+    let mut is_believed = |by: u8, key| {
+        let word = Certificate::second(&chain, StationId(4), StationId(by.into()), &Key(key));
+        metadata.certificates.insert(StationId(4), word.unwrap());
+        sealed_metadata(metadata.clone(), 4).check(&founded(), &Key(0)).is_ok()
+    };
+    assert_eq!([is_believed(3, 3), is_believed(3, 4), is_believed(4, 4)], [true, false, false]);
+}
+
+#[test]
 fn only_the_operator_can_start_an_epoch() {
     let survivor = sealed_metadata(founded(), 0);
     let refounded = survivor.refound(StationId(3), false, &OPERATOR).unwrap();

@@ -68,7 +68,7 @@ pub(crate) struct Uplink {
     /// When we last found ourselves in a cycle.
     cycle_at: Option<Micros>,
     pub backoffs: ParentBackoffs,
-    /// Stations that have seals which the council has forgotten. They are tried wherever they are.
+    /// Stations that have newer seals while there is no leader, or may be about to lead. They are tried wherever they are.
     pub donors: Vec<StationId>,
     /// A station that may not relay, and is a last resort for the model until we have it.
     pub lender: Option<StationId>,

@@ -12,6 +12,7 @@ mod error;
 mod frame;
 #[cfg(fuzzing)]
 pub mod fuzzing;
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
 mod heap;
 mod identity;
 pub mod monitor;

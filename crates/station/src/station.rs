@@ -196,7 +196,8 @@ fn run_station(
     mut state: StateFolder,
     ready: mpsc::SyncSender<(Arc<Shared>, Option<Monitor>)>,
 ) -> Result<()> {
-    let is_large = config.genesis.settings.layout.is_large();
+    let layout = config.genesis.settings.layout.clone();
+    let is_large = layout.is_large();
     let _helpers = is_large.then(relaywood_optim::spread::recruit);
     let shared = Arc::new(Shared::new(restore_node(&mut config, me, &mut state, 0)?));
     let _guard = StopGuard(shared.clone());
@@ -212,7 +213,8 @@ fn run_station(
         let driver = Driver::new(config, me, state, shared.clone())?;
         ready.send((shared, monitor)).ok();
         if is_large {
-            tokio::spawn(crate::heap::keep_trimmed());
+            #[cfg(all(target_os = "linux", target_env = "gnu"))]
+            tokio::spawn(crate::heap::keep_trimmed(layout.parameters));
             return driver.run().await;
         }
         // A task is woken without a system call. The future given to `block_on` is not.

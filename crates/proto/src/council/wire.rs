@@ -249,6 +249,13 @@ impl CouncilMessage {
         self.raft()?.sent_at
     }
 
+    pub(crate) fn sent_at_mut(&mut self) -> Option<&mut Micros> {
+        match &mut self.0 {
+            Body::Raft(message) | Body::Passed { append: message, .. } => message.sent_at.as_mut(),
+            _ => None,
+        }
+    }
+
     /// Appends stay in order with each other, whether or not they carry entries.
     pub(crate) fn is_bulk(&self) -> bool {
         self.raft().is_some_and(|message| message.kind() == Some(Kind::Append))

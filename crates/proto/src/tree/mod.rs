@@ -438,13 +438,12 @@ impl Tree {
     /// parent, is short of time. It is zero with no parent, or with one that would be counted twice.
     pub fn need(&self) -> Micros {
         self.parent().filter(|_| !self.is_parent_slow()).map_or(0, |(parent, _)| {
-            let for_pings = self.links.queueing(parent).min(SECOND) as f32 / QUEUEING_SHARE;
-            self.congestion
-                .gauge
-                .need()
-                .max(for_pings as Micros)
-                .max(self.processor.per_round())
-                .max(1)
+            let Congestion { gauge, has_full_links, .. } = &self.congestion;
+            // On a link that is meant to be full, a ping waits behind one vector however long the round.
+            let usual = if *has_full_links { gauge.seal_time() } else { 0 };
+            let queueing = (self.links.queueing(parent) - usual).min(SECOND);
+            let for_pings = (queueing as f32 / QUEUEING_SHARE) as Micros;
+            gauge.need().max(for_pings).max(self.processor.per_round()).max(1)
         })
     }
 }

@@ -300,6 +300,16 @@ impl Message {
         }
     }
 
+    /// Leaves out of a seal's time on the link what it has `waited` for either end's processor.
+    pub fn discount_wait(&mut self, waited: Micros) {
+        let stamp = match self {
+            Message::Sealed { sent_at, .. } | Message::Merged { sent_at, .. } => Some(sent_at),
+            Message::Council(message) => message.sent_at_mut(),
+            _ => None,
+        };
+        stamp.into_iter().for_each(|at| *at = at.saturating_add(waited));
+    }
+
     /// Whether every number is in the range that the rest of the protocol assumes.
     pub(crate) fn is_sane(&self) -> bool {
         let time = |at: Micros| at.unsigned_abs() < MAX_NUMBER;

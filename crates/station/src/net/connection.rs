@@ -23,8 +23,8 @@ const MIN_BATCH_LEN: usize = 1300;
 pub enum ConnectionEvent {
     /// A dial has got through.
     Connected,
-    /// A message, and its share of what the connection may have waiting.
-    Message(Box<Message>, OwnedSemaphorePermit),
+    /// A message, when it arrived, and its share of what the connection may have waiting.
+    Message(Box<Message>, Instant, OwnedSemaphorePermit),
     Malformed(Rejection),
     /// A bulk message has left the process.
     Sent,
@@ -84,10 +84,12 @@ impl Connection {
                     return Err(io::Error::other(rejection));
                 }
             };
+            let arrived = Instant::now();
             let share = room.clone().acquire_many_owned(bytes.len() as u32).await;
             let event = match self.decoder.decode(&{ bytes }) {
                 Ok(message) => {
-                    ConnectionEvent::Message(Box::new(message), share.map_err(io::Error::other)?)
+                    let share = share.map_err(io::Error::other)?;
+                    ConnectionEvent::Message(Box::new(message), arrived, share)
                 }
                 Err(rejection) => ConnectionEvent::Malformed(rejection),
             };

@@ -54,7 +54,7 @@ impl Input {
     /// on the wire.
     pub fn may_overtake(&self) -> bool {
         match self {
-            Input::Connection { event: ConnectionEvent::Message(message, _), .. } => {
+            Input::Connection { event: ConnectionEvent::Message(message, ..), .. } => {
                 message.lane() == Lane::Control
             }
             Input::Connection { event, .. } => {
@@ -140,8 +140,12 @@ impl Network {
     }
 
     /// Queues a message for its connection's task.
-    pub fn send(&mut self, node: &mut Node, now: Micros, link: Link, message: Message) {
+    pub fn send(&mut self, node: &mut Node, now: Micros, link: Link, mut message: Message) {
         let Some(handle) = self.handles.get(&link) else { return };
+        // The node's clock stands still while it works, and a large model's work is as long as the sending.
+        if node.chain().layout().is_large() {
+            message.discount_wait(self.endpoint.shared.now() - now);
+        }
         let (lane, mut lanes) = (message.lane(), handle.queue.lanes.lock());
         if let Some(tap) = &mut self.tap {
             let mut tapped = Vec::new();
@@ -178,7 +182,13 @@ impl Network {
         }
         match event {
             ConnectionEvent::Connected => node.handle_connected(now, link),
-            ConnectionEvent::Message(message, _share) => node.handle_message(now, link, *message),
+            ConnectionEvent::Message(mut message, arrived, _share) => {
+                if node.chain().layout().is_large() {
+                    let arrived = arrived.duration_since(self.endpoint.shared.started);
+                    message.discount_wait((now - arrived.as_micros() as Micros).max(0));
+                }
+                node.handle_message(now, link, *message);
+            }
             ConnectionEvent::Malformed(rejection) => node.handle_malformed(now, link, rejection),
             ConnectionEvent::Sent => node.handle_sent(now, link),
             ConnectionEvent::Closed(error) => {

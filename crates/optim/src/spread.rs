@@ -78,6 +78,23 @@ pub fn each<I: Send, R: Send>(len: usize, items: Vec<I>, work: impl Fn(I) -> R +
     items.into_par_iter().map(&work).collect()
 }
 
+/// What two pieces of work on `len` values come to. Only the second may leave this thread.
+pub fn both<A, B: Send>(
+    len: usize,
+    here: impl FnOnce() -> A,
+    beside: impl FnOnce() -> B + Send,
+) -> (A, B) {
+    if !is_shared(len) {
+        return (here(), beside());
+    }
+    let mut second = None;
+    let first = rayon::in_place_scope(|scope| {
+        scope.spawn(|_| second = Some(beside()));
+        here()
+    });
+    (first, second.expect("the scope has waited for it"))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

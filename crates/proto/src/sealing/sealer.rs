@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use relaywood_optim::{COARSE_QUANT_STEP, Conditions, Move, Powers, Recipe, Survey, tune};
+use relaywood_optim::{COARSE_QUANT_STEP, Conditions, Move, Powers, Recipe, Survey, spread, tune};
 
 use crate::config::{
     COARSE_BITS, KEPT_STEP_SHARE, MAX_ARREARS, MAX_OPENED, MAX_WINDOW, NOMINAL_BITS,
@@ -318,13 +318,14 @@ impl Sealer {
         (manifest, sum): (&[Entry], Arc<Vector>),
     ) -> Result<(Arc<Seal>, Bytes), Corruption> {
         let outward = led.as_ref().map_or(&sum, |led| &led.change).clone();
-        let for_keepers = led.is_some().then(|| sum.pack());
         seal.coarse = led.as_ref().map(|led| led.coarse);
-        let after = desk.replica.stepped(before, &seal, &outward);
+        let step = || desk.replica.stepped(before, &seal, &outward);
+        let pack = || (outward.pack(), seal.coarse.map(|_| sum.pack()));
+        let (after, (packed, for_keepers)) = spread::both(sum.0.len(), step, pack);
         seal.state = after.digest;
         seal.metadata = Digest::of(&self.tip.metadata_after(&seal, manifest));
         seal.signature = desk.keys.sign(&seal.digest());
-        let proposal = Proposal { seal: Arc::new(seal), outward: outward.pack(), for_keepers };
+        let proposal = Proposal { seal: Arc::new(seal), outward: packed, for_keepers };
         let bytes = proposal.encode();
         let check_change =
             |seal: &_, sum: &_| led.as_ref().map_or(Ok(()), |led| led.audit(seal, sum));

@@ -7,6 +7,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use relaywood_optim::spread;
 use serde::{Deserialize, Serialize};
 
 use crate::state::replica::{Fragment, Replica};
@@ -124,20 +125,25 @@ pub(crate) fn audit(
     (tip, before): (&Chain, &Fragment),
     replica: &Replica,
     keys: &dyn Keys,
-    check_change: impl FnOnce(&Seal, &Vector) -> Result<(), Corruption>,
+    check_change: impl FnOnce(&Seal, &Vector) -> Result<(), Corruption> + Send,
 ) -> Result<Chain, Corruption> {
     let Proposal { seal, outward, for_keepers } =
         Proposal::decode(bytes).ok_or(Corruption::Proposal)?;
-    let sum = for_keepers.as_ref().unwrap_or(&outward).unpack(before.params.weights().len()).ok();
-    let mut sum = sum.filter(|sum| sum.checksum() == seal.checksum).ok_or(Corruption::Sum)?;
-    if for_keepers.is_some() {
-        check_change(&seal, &sum)?;
-        sum = outward.unpack(seal.outward_len(tip.layout())).map_err(|_| Corruption::Proposal)?;
-    }
-    let (seal, sum, before) = (&seal, Some(&sum), Some(before));
-    let replay = Replay { chain: tip, replica, keys, seal, sum, before, after: None };
-    let replayed = replay.attempt();
-    // Both runs would agree on the result of a corrupt input, so the inputs are checked after them.
-    replay.check_inputs()?;
-    Ok(replayed.ok().and_then(|replayed| replayed.chain).ok_or(Corruption::Arithmetic)?.0)
+    let len = before.params.weights().len();
+    let checked = |sum: &Packed| {
+        sum.unpack(len).ok().filter(|sum| sum.checksum() == seal.checksum).ok_or(Corruption::Sum)
+    };
+    let replay = |outward: Vector| {
+        let (seal, sum, before) = (&seal, Some(&outward), Some(before));
+        let replay = Replay { chain: tip, replica, keys, seal, sum, before, after: None };
+        let replayed = replay.attempt();
+        // Both runs would agree on the result of a corrupt input, so the inputs are checked after them.
+        replay.check_inputs()?;
+        Ok(replayed.ok().and_then(|replayed| replayed.chain).ok_or(Corruption::Arithmetic)?.0)
+    };
+    let Some(sum) = for_keepers else { return replay(checked(&outward)?) };
+    let change = || outward.unpack(seal.outward_len(tip.layout())).or(Err(Corruption::Proposal));
+    let (chain, sum) =
+        spread::both(len, || replay(change()?), || check_change(&seal, &checked(&sum)?));
+    sum.and(chain)
 }

@@ -3,12 +3,14 @@
 //! A round is as long as the greatest of four needs. A station that cannot keep up has no say in them, and
 //! falls behind alone. A leader that cannot, where another member could, gives up the lead.
 
+use std::collections::VecDeque;
+
 use relaywood_optim::{Recipe, Survey, tune};
 
 use crate::config::{
     DEAREST_STEP, FULL_LINK, LINK_SHARE, MAX_STRETCH, PROCESSOR_SHARE, ROUNDS_PER_COMMIT_LATENCY,
 };
-use crate::timers::{FIRST_PERIOD, MAX_PERIOD, MIN_PERIOD};
+use crate::timers::{FIRST_PERIOD, MAX_PERIOD, MIN_PERIOD, OVERLOAD_PATIENCE};
 use crate::wire::ids::micros;
 use crate::{MS, Micros, Settings};
 
@@ -100,6 +102,22 @@ pub(crate) fn shared_need(mut needs: Vec<Micros>) -> Micros {
     needs.get((needs.len() / 3).max(1)).or(needs.first()).copied().unwrap_or(0)
 }
 
+/// The least that a need has been for a while. One stall at the leader makes a burst on every link, and
+/// rounds that grew for it would take seconds to shrink again.
+#[derive(Default)]
+pub(crate) struct Lasting {
+    /// Each need that no later one is under, with its time.
+    rising: VecDeque<(Micros, Micros)>,
+}
+
+impl Lasting {
+    pub fn note(&mut self, now: Micros, need: Micros) -> Micros {
+        self.rising.retain(|(at, earlier)| *earlier < need && now - at < OVERLOAD_PATIENCE);
+        self.rising.push_back((now, need));
+        self.rising[0].1
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use relaywood_optim::Sample;
@@ -166,6 +184,14 @@ mod tests {
             assert_eq!(round_ms(&latencies_s, |_, _| {}).0, 100, "with {others} others");
             assert_eq!(round_ms(&latencies_s, |run, _| run.staleness_bound = Some(8)).0, 100);
         }
+    }
+
+    #[test]
+    fn a_need_counts_once_it_has_lasted_and_no_longer_than_it_lasts() {
+        let mut lasting = Lasting::default();
+        let needs = (0..).zip([40, 300, 200, 45, 90, 95, 99, 50]);
+        let counted = needs.map(|(at, need)| lasting.note(at * OVERLOAD_PATIENCE * 2 / 5, need));
+        assert_eq!(Vec::from_iter(counted), [40, 40, 40, 45, 45, 45, 90, 50]);
     }
 
     #[test]

@@ -17,7 +17,7 @@ use crate::relay::sums::{Open, Sum};
 use crate::sealing::keeper::Keeper;
 use crate::sealing::optimiser::{Led, Optimiser};
 use crate::sealing::participation::Participation;
-use crate::sealing::period::{self, Needs};
+use crate::sealing::period::{self, Lasting, Needs};
 use crate::sealing::table::Summary;
 use crate::sealing::way_back::WayBack;
 use crate::sealing::widths::Widths;
@@ -65,6 +65,7 @@ pub(crate) struct Sealer {
     /// No round is proposed before this, even if it is due.
     not_before: Micros,
     target_period: Micros,
+    measured_need: Lasting,
     /// A running mean of the bytes that a round puts on an edge.
     round_bytes: f32,
     /// The same, for the exact sum. On the coarse stream that goes inward, and to the council.
@@ -105,6 +106,7 @@ impl Sealer {
             schedule: Schedule { round, at, period, quickening: None, slack: 0 },
             not_before: now + NEW_LEADER_WAIT,
             target_period: period,
+            measured_need: Lasting::default(),
             round_bytes: bytes(if is_coarse { COARSE_BITS } else { NOMINAL_BITS }),
             sum_bytes: bytes(NOMINAL_BITS),
             measured: 0,
@@ -439,7 +441,10 @@ impl Sealer {
             reach: desk.summary.reach,
             planned: desk.planned_need,
             worked: desk.worked,
-            measured: desk.measured_need,
+            measured: match desk.settings.is_coarse() && desk.settings.layout.is_large() {
+                true => self.measured_need.note(now, desk.measured_need),
+                false => desk.measured_need,
+            },
             present: self.schedule.period,
             is_untried: self.measured < TRIAL_ROUNDS,
         };

@@ -99,6 +99,8 @@ pub(crate) const WITNESS_TURN: Micros = 2 * SECOND;
 pub(crate) const FIRST_PERIOD: Micros = 100 * MS;
 /// The shortest round.
 pub(crate) const MIN_PERIOD: Micros = 20 * MS;
+/// On the coarse stream, a large model's rounds grow longer only for an overload that has lasted this long.
+pub(crate) const OVERLOAD_PATIENCE: Micros = 3 * SECOND;
 /// How long a new leader waits for the heads of the branches to send again what they hold.
 pub(crate) const NEW_LEADER_WAIT: Micros = 15 * MS;
 /// The longest round.

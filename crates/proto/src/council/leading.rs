@@ -199,7 +199,10 @@ impl Council {
                 office.spared.insert(member, SPARED_REVIEWS);
             }
         }
-        if 2 * around.others_backing_off.len() + 1 < around.seats.len() {
+        // One that misses entries loses its optimiser's state, and fetching that costs the links far more.
+        let is_coarse = around.chain.head().is_some_and(|seal| seal.coarse.is_some());
+        let is_keeper = is_coarse && around.chain.layout().is_large();
+        if !is_keeper && 2 * around.others_backing_off.len() + 1 < around.seats.len() {
             office.spared.extend(around.others_backing_off.iter().map(|id| (*id, SPARED_REVIEWS)));
         }
         // Whoever made up the majority without them has stopped, so everyone is needed.

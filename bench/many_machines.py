@@ -21,8 +21,11 @@ import time
 from itertools import pairwise
 from pathlib import Path
 
-#: The variance of a whole sum, in quantisation steps, that a large run aims for. It takes 5.4 bits.
-SUM_VARIANCE = 100
+#: The variance of a whole sum, in quantisation steps, of 640 stations on links of 20 to 500 Mbit.
+#: It takes 5.7 bits.
+SUM_VARIANCE = 150
+#: That step against an update. The slowest links round to twice it.
+QUANT_STEP = 4
 #: A machine with at least this link stands for a whole branch. The others stand for themselves.
 BRANCH_MBIT = 200
 #: A station that is at most this far behind the newest seal is current.
@@ -38,14 +41,19 @@ def plan(arguments: argparse.Namespace) -> None:
         sys.exit(f"over a quarter of the machines must have {BRANCH_MBIT} Mbit or more")
     each = SUM_VARIANCE / arguments.stations
     in_branch = (arguments.stations - len(places) + branches) / branches
-    # Rounding adds 1/6 to a wide update's variance. A faint one's variance is its mean size.
-    loud, faint = math.sqrt(in_branch * each - 1 / 6), each / 0.8
+    # Rounding adds 1/6 to a wide update's variance.
+    loud, faint = math.sqrt(in_branch * each - 1 / 6), 1 / QUANT_STEP
+    slowest = min(float(mbit) for _, mbit in places)
+
+    def loudness(mbit: float) -> float:
+        return loud if mbit >= BRANCH_MBIT else faint if mbit >= 1.6 * slowest else faint / 2
+
     machines = [
         {
             "address": address,
             "link_mbit": float(mbit),
             "steps_per_s": 4 if rank in arguments.fast else 0.3,
-            "loudness": 1e-4 * (loud if float(mbit) >= BRANCH_MBIT else faint),
+            "loudness": 1e-4 * loudness(float(mbit)),
         }
         for rank, (address, mbit) in enumerate(places)
     ]

@@ -184,10 +184,10 @@ def sums(run: Run) -> Finding:
                 unwitnessed += 1
                 break
             total += offer[0]
-            if offer[1] and all(
-                u.quant_step == seal["round_params"]["scale"]["quant_step"] for u in updates
-            ):
-                accepted = sum(update.checksum for update in updates) % 2**32
+            steps = [u.quant_step / seal["round_params"]["scale"]["quant_step"] for u in updates]
+            if offer[1] and all(round(step, 5) in (1, 2, 4, 8) for step in steps):
+                scaled = zip(steps, updates, strict=True)
+                accepted = sum(round(step) * update.checksum for step, update in scaled) % 2**32
                 found.require(accepted == offer[0], f"{names} changed after acceptance")
         else:
             found.require(total % 2**32 == seal["checksum"], f"round {number} has a wrong sum")

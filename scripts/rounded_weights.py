@@ -11,7 +11,7 @@ f32 = np.float32
 def next_spacing(old, step, largest, share):
     """Seven times the step's mean size, or a fine one to pay out the remainder once steps stop."""
     if step > 0:
-        wanted = max(7 * step, old / 2)
+        wanted = max(14 * step, old / 2)
     else:
         wanted = min(old, largest / 4096) if old > 0 else largest / 4096
     wanted = np.clip(max(share * wanted, largest / 2**19), 2 * f32(1e-30), f32(1e30))

@@ -1,4 +1,4 @@
-//! Weights on a lattice, which follow an optimiser that is kept elsewhere at about a bit a step.
+//! Weights on a lattice, which follow an optimiser that is kept elsewhere at half a bit a step.
 //!
 //! A *rounded* [`Params`] holds only weights and boosts. Each strip's weights are whole multiples of its
 //! *spacing*, and they are the optimiser's weights rounded to the nearest. So what one step's rounding
@@ -17,11 +17,11 @@ use crate::preconditioner::Preconditioner;
 use crate::vector::{narrow, nearest, sum_pairs};
 use crate::{Params, Step, spread};
 
-/// The quantisation step that suits such a run, against an update's root mean square. An update then
-/// takes as few bits as a change.
-pub const COARSE_QUANT_STEP: f32 = 4.0;
-/// The spacing, against a step's mean size. One weight in seven then moves, which takes 0.75 bits each.
-const STEPS_PER_SPACING: f32 = 7.0;
+/// The quantisation step for such a run's slowest links, against an update's root mean square. An update
+/// then takes about as few bits as a change.
+pub const COARSE_QUANT_STEP: f32 = 8.0;
+/// The spacing, against a step's mean size. One weight in 14 then moves, which takes 0.45 bits each.
+const STEPS_PER_SPACING: f32 = 14.0;
 /// A new spacing costs most of a bit more, once. So the old one is kept until it is this far off.
 const SPACING_SLACK: f32 = 1.5;
 /// A strip that has stopped is paid its remainder, down to this share of its largest weight.

@@ -58,10 +58,10 @@ fn few_weights_move_and_the_remainder_never_grows_as_the_rate_falls() {
         let rate = 0.01 * left as f32 / 200.0;
         run.step(rate, f32::MAX);
         // A step's root mean square is a fifth of the rate.
-        assert!(run.remainder() < 0.6 * rate.max(2e-4), "{} at {rate}", run.remainder());
+        assert!(run.remainder() < 1.2 * rate.max(2e-4), "{} at {rate}", run.remainder());
     }
     let moved = run.changes.iter().flat_map(|change| &change[..LEN]).filter(|by| **by != 0);
-    assert!((0.12..0.22).contains(&(moved.count() as f32 / (200 * LEN) as f32)));
+    assert!((0.06..0.11).contains(&(moved.count() as f32 / (200 * LEN) as f32)));
 }
 
 #[test]

@@ -70,7 +70,11 @@ pub(crate) const WORKED_PER_US: usize = 4;
 /// What one parameter of a sealed sum is assumed to take before any has been measured.
 pub(crate) const NOMINAL_BITS: f32 = 5.0;
 /// The same, for a change on the coarse stream, and for the narrowest update.
-pub(crate) const COARSE_BITS: f32 = 0.9;
+pub(crate) const COARSE_BITS: f32 = 0.6;
+/// The same, for updates that are rounded so many times more finely.
+pub(crate) const REFINED_BITS: [(u32, f32); 3] = [(2, 0.95), (4, 1.45), (8, 2.25)];
+/// No rounding is chosen that would make the whole sum wider than this. So many origins' errors average out.
+pub(crate) const MOST_REFINED_BITS: f32 = 5.6;
 /// On the coarse stream, a station may work through this many rounds before it next answers.
 pub(crate) const COARSE_BURST: u32 = 4;
 /// A run gets the coarse stream if whole sums would make a sweep longer than this.

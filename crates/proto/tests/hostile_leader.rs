@@ -132,8 +132,9 @@ impl Pair {
     fn change_by(&self, distance: f32) -> (Vector, Params) {
         let ours = self.leaf().params(FRAGMENT).unwrap();
         let mut change = Vector::zeros(self.leaf().chain().layout().change_len(FRAGMENT));
-        let spacing = ours.tensors()[1][0];
-        change.0[0] = (distance / spacing) as i32;
+        // The spacing's exponent falls by six, so that the distance can be met closely.
+        let spacing = ours.tensors()[1][0] / 64.0;
+        (change.0[0], change.0[ours.weights().len()]) = ((distance / spacing) as i32, -6 << 23);
         let state = ours.changed(&change.0, 1).unwrap();
         (change, state)
     }

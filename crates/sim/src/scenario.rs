@@ -165,6 +165,7 @@ impl Scenario {
         let dice = &mut Dice::seed_from_u64(self.seed ^ 0x636f_6172);
         if dice.random() {
             self.use_coarse_stream();
+            self.settings.refinement = 1 << (self.seed % 4);
             for fault in &mut self.faults {
                 if let Harm::Flip(place @ Flip::Fragment(_), _) = &mut fault.harm
                     && let Flip::Fragment(id) = *place

@@ -51,7 +51,7 @@ fn is_current(world: &World, id: StationId) -> bool {
 }
 
 #[test]
-fn a_seal_goes_outward_with_under_two_bits_a_parameter_and_no_sum_does() {
+fn a_seal_goes_outward_with_under_a_bit_a_parameter_and_no_sum_does() {
     let mut world = coarse(PARAMETERS, Vec::new());
     world.run_until(20 * SECOND).unwrap();
     let sizes = sizes(&mut world, |message| match message {
@@ -60,9 +60,9 @@ fn a_seal_goes_outward_with_under_two_bits_a_parameter_and_no_sum_does() {
         _ => None,
     });
     world.run_until(40 * SECOND).unwrap();
-    // The coder's table is half a bit of that, in a fragment this short.
+    // The coder's table is a fifth of that, in a fragment this short.
     let sizes = sizes.borrow();
-    assert!(sizes.len() >= 39 && sizes.iter().all(|bits| (0.5..2.0).contains(bits)), "{sizes:?}");
+    assert!(sizes.len() >= 39 && sizes.iter().all(|bits| (0.3..1.0).contains(bits)), "{sizes:?}");
 }
 
 #[test]
@@ -167,4 +167,25 @@ fn a_member_that_pauses_for_seconds_of_short_rounds_keeps_its_optimiser() {
     });
     world.run_until(20 * SECOND).unwrap();
     assert!(world.record().council().iter().all(|id| world.node(*id).unwrap().status().voting));
+}
+
+#[test]
+fn a_slow_link_rounds_coarsely_and_the_others_finely_and_their_sums_are_exact() {
+    let mut scenario = Scenario { calm_at: 1000 * SECOND, ..Scenario::quiet(6, 1) };
+    scenario.use_coarse_stream();
+    (scenario.settings.refinement, scenario.steady_norms) = (8, true);
+    for (machine, mbit) in scenario.machines.iter_mut().zip([500.0, 76.0, 74.0, 40.0, 31.0, 20.0]) {
+        machine.link_mbit = mbit;
+    }
+    let mut world = World::new(scenario);
+    world.run_until(10 * SECOND).unwrap();
+    let (record, mut multiples) = (world.record(), [0.0; 6]);
+    for (id, accepted) in &record.updates {
+        let sealed = accepted.fate.and_then(|(round, _)| record.sealed(round)?.seal.round_params);
+        if let Some(round_params) = sealed {
+            multiples[id.origin.index()] =
+                accepted.update.quant_step / round_params.scale.quant_step;
+        }
+    }
+    assert_eq!(multiples, [1.0, 1.0, 2.0, 4.0, 8.0, 8.0]);
 }

@@ -60,14 +60,16 @@ fn compare(evidence: &Evidence, seal: &Applied, offers: &[&Offer]) -> Result<(),
     }
 }
 
-/// The offer's checksum by its updates' own, unless one of them had to be rescaled.
+/// The offer's checksum by its updates' own, unless one of them had to be rounded again.
 fn as_accepted(evidence: &Evidence, seal: &Applied, offer: &Offer) -> Option<u32> {
     offer.manifest.iter().try_fold(0u32, |total, entry| {
         let update = evidence.records.acceptance(entry.id)?;
         match entry.verdict {
             Verdict::Refused { .. } => Some(total),
-            Verdict::Full if update.quant_step == seal.round_params?.scale.quant_step => {
-                Some(total.wrapping_add(update.checksum))
+            Verdict::Full => {
+                let multiple = update.quant_step / seal.round_params?.scale.quant_step;
+                let scaled = update.checksum.wrapping_mul(multiple as u32);
+                [1.0, 2.0, 4.0, 8.0].contains(&multiple).then(|| total.wrapping_add(scaled))
             }
             _ => None,
         }

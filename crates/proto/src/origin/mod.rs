@@ -20,6 +20,7 @@ use self::weighing::{Pace, Weigher};
 use crate::guard::Guard;
 use crate::io::context::{Context, Place};
 use crate::relay::sums::{Sum, Sums};
+use crate::sealing::widths::Rounding;
 use crate::state::follower::Follower;
 use crate::state::ledger::Released;
 use crate::timers::FIRST_STEP_WAIT;
@@ -238,6 +239,9 @@ impl Origin {
         if cx.settings().norm_bound.is_infinite() {
             scale.clip = f32::INFINITY;
         }
+        let multiple = Rounding::multiple(cx.settings(), chain.roster(), cx.me);
+        scale.quant_step *= multiple as f32;
+        let cap_steps = cap_steps / f64::from(multiple);
         let clip_steps = RoundParams { scale, ..round_params }.clip_steps(len);
         let cap = cap_steps.min(clip_steps * f64::from(weight.max(1.0))) as f32 * scale.quant_step;
         Some(Flush { fragment, weight, backlog: backlog as u32, scale, cap })

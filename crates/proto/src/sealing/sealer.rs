@@ -351,7 +351,7 @@ impl Sealer {
 
     /// The sizes of the last few rounds' vectors.
     pub fn widths(&self, settings: &Settings) -> Widths {
-        Widths::new(settings, 8.0 * self.sum_bytes, 8.0 * self.round_bytes)
+        Widths::new(settings, self.tip.roster(), 8.0 * self.sum_bytes, 8.0 * self.round_bytes)
     }
 
     /// The time that a sweep takes at present.
@@ -361,6 +361,8 @@ impl Sealer {
 
     fn conditions<'a>(&self, now: Micros, desk: &Desk<'a>, id: FragmentId) -> Conditions<'a> {
         let planned_s = self.tip.planned_s(desk.settings).max(1e-3);
+        let coarsest = desk.settings.is_coarse().then_some(COARSE_QUANT_STEP);
+        let coarsest = desk.settings.quant_step.or(coarsest);
         let timed = Conditions {
             survey: &desk.summary.survey,
             stations: self.tip.roster().size(),
@@ -373,10 +375,7 @@ impl Sealer {
             rate: desk.settings.optimizer.rate,
             schedule: desk.settings.optimizer.schedule.as_ref(),
             recipe: if desk.settings.is_coarse() { Recipe::COARSE } else { Recipe::DEFAULT },
-            quant_step: desk
-                .settings
-                .quant_step
-                .or(desk.settings.is_coarse().then_some(COARSE_QUANT_STEP)),
+            quant_step: coarsest.map(|step| step / desk.settings.refinement as f32),
             synchronous: false,
         };
         // A synchronous run's first sweep is not a step.
@@ -419,7 +418,8 @@ impl Sealer {
             None => wanted,
         };
         // Rounding to the quantisation step must not by itself carry an offer over the cap.
-        let cap = cap.max(4.0 * scale.quant_step * (now.fragment_len as f32).sqrt());
+        let coarsest = scale.quant_step * settings.refinement as f32;
+        let cap = cap.max(4.0 * coarsest * (now.fragment_len as f32).sqrt());
         Some(RoundParams { scale, cap, staleness_bound, refuse_after })
             .filter(|round_params| Some(*round_params) != current)
     }

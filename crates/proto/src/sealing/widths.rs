@@ -2,8 +2,10 @@
 
 use relaywood_optim::COARSE_QUANT_STEP;
 
-use crate::Settings;
-use crate::config::{COARSE_BITS, NOMINAL_BITS};
+use crate::config::{
+    COARSE_BITS, FEWEST_WITH_AN_ODD_LINK, NOMINAL_BITS, ODD_LINKS_ONE_IN, REFINED_BITS,
+};
+use crate::{Roster, Settings, StationId};
 
 /// The sizes of a round's vectors, in bits.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -16,8 +18,48 @@ pub(crate) struct Widths {
     pub outward: f32,
     /// What an entry takes to each member of the council.
     pub entry: f32,
-    /// One origin's update, on the coarse stream. Its quantisation step is chosen to make it this narrow.
-    pub update: Option<f32>,
+    /// How finely each origin rounds its updates, on the coarse stream.
+    rounding: Option<Rounding>,
+}
+
+/// Origins' rounding goes in before the preconditioner, which magnifies it. So on the coarse stream each
+/// rounds as finely as its own link allows, and only the slowest are held to half a bit.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct Rounding {
+    slowest_mbit: f32,
+    refinement: u32,
+}
+
+impl Rounding {
+    pub fn new(settings: &Settings, roster: &Roster) -> Rounding {
+        Rounding { slowest_mbit: slowest_mbit(settings, roster), refinement: settings.refinement }
+    }
+
+    /// How many times more finely than the slowest a link's station rounds, and the bits that a value then takes.
+    pub fn on_link(self, mbit: f32) -> (u32, f32) {
+        let fits = |&(finer, bits): &(u32, f32)| {
+            finer <= self.refinement && bits * self.slowest_mbit <= COARSE_BITS * mbit
+        };
+        REFINED_BITS.into_iter().rfind(fits).unwrap_or((1, COARSE_BITS))
+    }
+
+    /// A station's quantisation step, as a multiple of the round's.
+    pub fn multiple(settings: &Settings, roster: &Roster, id: StationId) -> u32 {
+        match settings.refinement {
+            ..=1 => 1,
+            most => most / Rounding::new(settings, roster).on_link(roster.link_mbit(id)).0,
+        }
+    }
+}
+
+/// The slowest link that the rounds leave time for. On the coarse stream, a few that are under half as fast
+/// as the next slowest do not count.
+pub(crate) fn slowest_mbit(settings: &Settings, roster: &Roster) -> f32 {
+    let mut links: Vec<_> = roster.iter().map(|(_, station)| station.link_mbit).collect();
+    links.sort_by(f32::total_cmp);
+    let may_skip = settings.is_coarse() && links.len() >= FEWEST_WITH_AN_ODD_LINK;
+    let odd = if may_skip { (links.len() / ODD_LINKS_ONE_IN).max(1) } else { 0 };
+    links.iter().copied().find(|mbit| 2.0 * mbit >= links[odd]).unwrap_or(1e6)
 }
 
 /// The bits that a sum gains by having `ratio` times as many terms, rounded down to an eighth. It is in
@@ -27,24 +69,24 @@ fn bits_for(ratio: f32) -> f32 {
 }
 
 impl Widths {
-    /// What is expected of a run of so many stations, before anything has been measured.
-    pub fn nominal(settings: &Settings, stations: usize) -> Widths {
-        let values = settings.layout.mean_len() as f32;
+    /// What is expected of a run, before anything has been measured.
+    pub fn nominal(settings: &Settings, roster: &Roster) -> Widths {
+        let (values, stations) = (settings.layout.mean_len() as f32, roster.size() as f32);
         let finer = settings.quant_step.map_or(1.0, |step| COARSE_QUANT_STEP / step);
+        let (_, update) = Rounding::new(settings, roster).on_link(f32::INFINITY);
         let (sum, outward) = match settings.is_coarse() {
-            // One origin's update takes about a bit for each value.
-            true => (COARSE_BITS + bits_for(stations as f32 * finer * finer), COARSE_BITS),
+            true => (update + bits_for(stations * finer * finer), COARSE_BITS),
             false => (NOMINAL_BITS, NOMINAL_BITS),
         };
-        Widths::new(settings, values * sum, values * outward)
+        Widths::new(settings, roster, values * sum, values * outward)
     }
 
     /// For a sum and an outward vector of these sizes. On the full stream they are one and the same.
-    pub fn new(settings: &Settings, sum: f32, outward: f32) -> Widths {
+    pub fn new(settings: &Settings, roster: &Roster, sum: f32, outward: f32) -> Widths {
         let entry = if settings.is_coarse() { sum + outward } else { outward };
         let values = settings.layout.mean_len() as f32;
-        let update = settings.is_coarse().then_some(sum.min(values * COARSE_BITS));
-        Widths { values, sum, outward, entry, update }
+        let rounding = settings.is_coarse().then(|| Rounding::new(settings, roster));
+        Widths { values, sum, outward, entry, rounding }
     }
 
     /// What a round puts on the leader's link, in the busier direction. It takes sums from so many
@@ -54,11 +96,11 @@ impl Widths {
         down.max(seals as f32 * self.outward + entries as f32 * self.entry)
     }
 
-    /// The sum of a branch that has `branch` of the run's `stations`.
-    pub fn of_branch(&self, branch: usize, stations: usize) -> f32 {
-        match self.update {
+    /// The sum of a branch that has `branch` of the run's `stations`, and whose head has this link.
+    pub fn of_branch(&self, branch: usize, stations: usize, mbit: f32) -> f32 {
+        match self.rounding {
             // Gradients that agree widen the whole sum, and leave each origin's update as it is.
-            Some(update) if branch <= 1 => update,
+            Some(rounding) if branch <= 1 => self.sum.min(self.values * rounding.on_link(mbit).1),
             _ => self.of_share(stations as f32 / branch.max(1) as f32),
         }
     }
@@ -79,8 +121,8 @@ mod tests {
     fn a_wide_sum_does_not_make_one_origins_update_wide_on_the_coarse_stream() {
         let settings = Settings { stream: Stream::Coarse, ..genesis().settings };
         let values = settings.layout.mean_len() as f32;
-        let widths = Widths::new(&settings, 7.0 * values, values);
-        let bits = [1, 160, 640].map(|branch| widths.of_branch(branch, 640) / values);
+        let widths = Widths::new(&settings, &genesis().roster, 7.0 * values, values);
+        let bits = [1, 160, 640].map(|branch| widths.of_branch(branch, 640, 500.0) / values);
         assert!((bits[0] - COARSE_BITS).abs() < 1e-6 && bits[1..] == [6.0, 7.0], "{bits:?}");
     }
 }

@@ -106,6 +106,9 @@ pub struct Settings {
     pub refuse_after: Option<u32>,
     /// The quantisation step, against the root mean square of a station's update.
     pub quant_step: Option<f32>,
+    /// On the coarse stream, a station whose link has the room rounds this many times more finely: 1, 2, 4 or 8.
+    /// Unless there is a `quant_step`, the founding chooses it.
+    pub refinement: u32,
     /// The length of a round.
     pub round_ms: Option<u32>,
     /// The size of the council.
@@ -175,6 +178,7 @@ impl Settings {
             staleness_bound: None,
             refuse_after: None,
             quant_step: None,
+            refinement: 1,
             round_ms: None,
             council_size: None,
             min_diameter: 0,

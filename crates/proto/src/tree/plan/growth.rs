@@ -110,7 +110,8 @@ impl<'a> Seed<'a> {
     }
 
     fn price(&self, id: StationId) -> Price {
-        Price::new(self.widths, self.branches[id.index()], self.ranking.len(), self.is_member(id))
+        let (branch, mbit) = (self.branches[id.index()], self.roster.link_mbit(id));
+        Price::new(self.widths, branch, self.ranking.len(), mbit, self.is_member(id))
     }
 
     fn slot(&self, arrival_s: f32, link_mbit: f32, depth: u32) -> Slot {
@@ -230,7 +231,7 @@ impl<'a> Growth<'a> {
     }
 
     fn set_slot(&mut self, id: StationId, slot: Slot) {
-        let leaf = Price::new(self.seed.widths, 1, self.seed.ranking.len(), false);
+        let leaf = Price::new(self.seed.widths, 1, self.seed.ranking.len(), 0.0, false);
         let has_room = self.has_room(id, leaf);
         let open = self.open.entry(self.seed.roster.region(id)).or_default();
         if let Some(old) = self.slots[id.index()].replace(slot) {

@@ -14,10 +14,10 @@ use relaywood_optim::Survey;
 use self::growth::{Parents, Seed};
 use self::prices::{Bill, Centre, Traffic};
 pub use self::prices::{Busiest, Direction};
-use crate::config::{FEWEST_WITH_AN_ODD_LINK, LINK_SHARE, ODD_LINKS_ONE_IN};
+use crate::config::LINK_SHARE;
 use crate::council::seats;
 use crate::sealing::period::{self, Limit, Needs};
-use crate::sealing::widths::Widths;
+use crate::sealing::widths::{Widths, slowest_mbit};
 use crate::timers::MAX_PERIOD;
 use crate::{Chain, Micros, Roster, Settings, StationId};
 
@@ -71,16 +71,6 @@ fn expected_period(settings: &Settings, planned: Micros) -> (Micros, Limit) {
     )
 }
 
-/// The slowest link that the rounds leave time for. On the coarse stream, a few that are under half as fast
-/// as the next slowest do not count.
-fn slowest_mbit(settings: &Settings, roster: &Roster) -> f32 {
-    let mut links: Vec<_> = roster.iter().map(|(_, station)| station.link_mbit).collect();
-    links.sort_by(f32::total_cmp);
-    let may_skip = settings.is_coarse() && links.len() >= FEWEST_WITH_AN_ODD_LINK;
-    let odd = if may_skip { (links.len() / ODD_LINKS_ONE_IN).max(1) } else { 0 };
-    links.iter().copied().find(|mbit| 2.0 * mbit >= links[odd]).unwrap_or(1e6)
-}
-
 impl Plan {
     /// Plans the tree for a council that is led by its fastest member. Demoted stations, and those that
     /// may not relay, become leaves.
@@ -124,7 +114,7 @@ impl Plan {
             return plan;
         }
         // No relay need be quicker than the slowest leaf, or than rounds would be on perfect links.
-        let widths = Widths::nominal(settings, ranking.len());
+        let widths = Widths::nominal(settings, roster);
         let least =
             (widths.outward / slowest_mbit).max(LINK_SHARE * expected_period(settings, 0).0 as f32);
         let mut seed = Seed::new(roster, usual, widths, &ranking);
@@ -192,14 +182,14 @@ impl Plan {
 
     /// The pace that this plan is expected to allow.
     pub fn forecast(&self, settings: &Settings, roster: &Roster) -> Forecast {
-        let busiest = self.busiest(roster, Widths::nominal(settings, roster.size() as usize));
+        let busiest = self.busiest(roster, Widths::nominal(settings, roster));
         let (period, limit) = expected_period(settings, busiest.time);
         Forecast { sweep: period * Micros::from(settings.layout.fragments), limit, busiest }
     }
 
     /// The rate at which one whole sum would take as long as a round's vectors take on the busiest link.
     pub fn bottleneck_mbit(&self, settings: &Settings, roster: &Roster) -> f32 {
-        let widths = Widths::nominal(settings, roster.size() as usize);
+        let widths = Widths::nominal(settings, roster);
         widths.sum / self.busiest(roster, widths).time.max(1) as f32
     }
 

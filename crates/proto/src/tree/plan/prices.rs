@@ -40,10 +40,16 @@ pub(super) struct Traffic {
 }
 
 impl Price {
-    /// For the edge above a branch that has `branch` of the run's `stations`.
-    pub fn new(widths: Widths, branch: usize, stations: usize, is_member: bool) -> Price {
+    /// For the edge above a branch that has `branch` of the run's `stations`, and whose head has this link.
+    pub fn new(
+        widths: Widths,
+        branch: usize,
+        stations: usize,
+        mbit: f32,
+        is_member: bool,
+    ) -> Price {
         let outward = if is_member { widths.entry } else { widths.outward };
-        Price { inward: widths.of_branch(branch, stations), outward }
+        Price { inward: widths.of_branch(branch, stations, mbit), outward }
     }
 }
 
@@ -124,8 +130,11 @@ impl Bill {
             let is_member = centre.members.contains(&id);
             let feeds =
                 parent == centre.leader || passes_entries && centre.members.contains(&parent);
-            let branch = branches[id.index()];
-            connect(parent, Price::new(widths, branch, stations as usize, is_member && feeds));
+            let (branch, mbit) = (branches[id.index()], roster.link_mbit(id));
+            connect(
+                parent,
+                Price::new(widths, branch, stations as usize, mbit, is_member && feeds),
+            );
             if is_member && !feeds {
                 connect(centre.leader, Price { inward: 0.0, outward: widths.entry });
             }

@@ -205,9 +205,9 @@ fn a_large_run_is_hardly_slower_than_its_slowest_leaf_whoever_leads() {
     for (stations, seed) in [(24, 1), (96, 2), (640, 3), (640, 4)] {
         let cluster = Cluster::field(stations, seed);
         for plan in cluster.council.iter().map(|leader| cluster.led_by(*leader)) {
-            // A link of 20 Mbit/s alone needs 24 s.
-            let Forecast { sweep, limit, .. } = cluster.forecast(&plan);
-            assert!(sweep <= 25 * SECOND && limit == Limit::Link, "{stations}: {sweep} us");
+            // A link of 20 Mbit/s alone needs 16 s.
+            let Forecast { sweep, .. } = cluster.forecast(&plan);
+            assert!(sweep <= 21 * SECOND, "{stations}: {sweep} us");
         }
     }
 }
@@ -260,5 +260,17 @@ fn one_link_that_is_far_slower_than_the_rest_does_not_set_the_pace_of_the_coarse
         cluster.roster.0[id.index()].link_mbit = 2.0;
         cluster.forecast(&cluster.plan()).sweep / SECOND
     });
-    assert!(sweeps_s.next() < Some(25) && sweeps_s.next() > Some(200));
+    assert!(sweeps_s.next() < Some(17) && sweeps_s.next() > Some(133));
+}
+
+#[test]
+fn a_run_is_founded_to_round_as_finely_as_its_links_have_room_for() {
+    let refinement = |stations, links: fn(f32) -> f32| {
+        let Cluster { settings, mut roster, .. } = Cluster::field(stations, 1);
+        roster.0.iter_mut().for_each(|station| station.link_mbit = links(station.link_mbit));
+        let council = seats::founders(&settings, &roster, &|_| true);
+        crate::tree::founding::refinement(&settings, &roster, &council)
+    };
+    assert_eq!([32, 200, 640].map(|stations| refinement(stations, |mbit| mbit)), [4, 4, 2]);
+    assert_eq!(refinement(32, |_| 20.0), 1, "nobody has room");
 }

@@ -59,8 +59,10 @@ pub(crate) fn choose(settings: &Settings, needs: Needs) -> (Micros, Limit) {
     // On the coarse stream only the council takes the optimiser's step, and it has threads to spare for that.
     let for_arithmetic = settings.layout.work_time() / if settings.is_coarse() { 6 } else { 2 };
     // Some steps cost several times the mean, and make short rounds late. Those leave it a third idle.
+    // A large model's narrow blocks are cheap to refresh, so its steps are even.
     let guess = needs.present.min(DEAREST_STEP * settings.layout.work_time());
-    let when_short = if needs.is_untried { guess } else { needs.worked * 3 / 2 };
+    let uneven = if settings.layout.is_large() { 0 } else { needs.worked * 3 / 2 };
+    let when_short = if needs.is_untried { guess } else { uneven };
     let for_leader =
         ((needs.worked as f32 / PROCESSOR_SHARE) as Micros).max(when_short.min(FIRST_PERIOD));
     let mut chosen = (for_learning, Limit::Learning)

@@ -61,6 +61,10 @@ pub(crate) struct Outbox {
     kept: VecDeque<Kept>,
     /// The ballot of the last seal that has been settled with.
     ballot: u64,
+    /// As of that seal: how many commands there had been, unless a rollback was under way.
+    commands: Option<u32>,
+    /// As of that seal: how many of this station's updates had been refused.
+    refused: u32,
     /// The ballot of the metadata that this start found on its disk.
     pub saved_ballot: Option<u64>,
     /// The last update that has been let go.
@@ -109,6 +113,8 @@ impl Outbox {
             saving_for: None,
             kept: VecDeque::new(),
             ballot: 0,
+            commands: None,
+            refused: 0,
             saved_ballot: None,
             last_released: None,
             released: Released::default(),
@@ -297,12 +303,16 @@ impl Outbox {
     /// Settles with a chain that came here by a jump. It may not have the seals that were followed so
     /// far, and if it is known not to, no offer that has been made counts any more.
     pub fn settle_after_jump(&mut self, chain: &Chain, abandoned: bool, effects: &mut Effects) {
+        // A round of a rollback refuses whatever it is offered, and we may have jumped over one.
+        let may_be_overruled = self.commands != Some(chain.metadata().admin.commands())
+            && self.refused != self.refusals_in(chain);
         for (Update { id, .. }, state) in &mut self.waiting {
             // What sealed an earlier start's update may be an offer that we have forgotten. The fence rules
             // that out, unless the council has restarted since, perhaps with a lower horizon.
-            let is_in_doubt = id.incarnation != self.next_id.incarnation
-                && self.saved_ballot != Some(chain.ballot())
-                && chain.metadata().ledger.contains(*id);
+            let may_be_forgotten = id.incarnation != self.next_id.incarnation
+                && self.saved_ballot != Some(chain.ballot());
+            let is_in_doubt =
+                (may_be_forgotten || may_be_overruled) && chain.metadata().ledger.contains(*id);
             if matches!(state, State::Offered(..)) && (abandoned || is_in_doubt) {
                 *state = State::Ready;
             }
@@ -359,9 +369,15 @@ impl Outbox {
         outcome
     }
 
+    fn refusals_in(&self, chain: &Chain) -> u32 {
+        chain.metadata().ledger.account(self.next_id.origin).map_or(0, |account| account.refused)
+    }
+
     /// Reports the updates whose seals are stable, and lets go of them.
     fn release(&mut self, chain: &Chain, effects: &mut Effects) {
-        self.ballot = chain.ballot();
+        let admin = &chain.metadata().admin;
+        self.commands = admin.pending_rollback().is_none().then(|| admin.commands());
+        (self.ballot, self.refused) = (chain.ballot(), self.refusals_in(chain));
         let stable = self.kept.iter().take_while(|kept| kept.by <= chain.stable()).count();
         for Kept { update, outcome, .. } in self.kept.drain(..stable) {
             effects.event(Event::Settled { id: update.id, outcome });

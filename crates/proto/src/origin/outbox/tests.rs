@@ -1,7 +1,7 @@
 use super::*;
-use crate::Output;
 use crate::state::fixtures::{ROUND_PARAMS, chain_at, entry, follow, open_chain};
 use crate::state::term::TERM_LEAP;
+use crate::{Output, Rollback};
 
 struct Origin {
     outbox: Outbox,
@@ -166,4 +166,22 @@ fn an_earlier_starts_update_keeps_its_verdict_over_a_jump_if_the_council_has_not
     let sealed = follow(&origin.chain, &[entry(0)], |seal| seal.stable = Round(11));
     origin.jump(sealed, false);
     assert_eq!(origin.receipts(), [Some(11)]);
+}
+
+#[test]
+fn a_receipt_names_no_verdict_if_a_rollback_may_have_overruled_the_offer() {
+    let refused = Entry { verdict: Verdict::ROLLED_BACK, ..entry(0) };
+    for (sealed, receipt) in [(entry(0), Some(11)), (refused, None)] {
+        let mut origin = Origin::new();
+        let rollback = Rollback { command: 1, checkpoint: Digest::of(&0), arrived_at: None };
+        let pending =
+            chain_at(Round(10), Round(5), |metadata| metadata.admin.rollback = Some(rollback));
+        origin.outbox.settle(&pending, &[], &mut origin.effects);
+        origin.accept(10, 7);
+        origin.offer(11);
+        let later =
+            chain_at(Round(20), Round(20), |metadata| metadata.ledger.record(Round(11), sealed));
+        origin.jump(later, false);
+        assert_eq!(origin.receipts(), [receipt]);
+    }
 }

@@ -10,13 +10,14 @@ use std::sync::Arc;
 use bytes::Bytes;
 use relaywood_optim::{Params, Sample};
 
-use crate::council::{self, Briefing, Consensus, Footing};
+use crate::council::{self, Consensus, Footing};
 use crate::guard::{Guard, Request};
 use crate::io::context::{Context, Place};
 use crate::origin::Origin;
 use crate::origin::outbox;
 use crate::pacing::{self, Due, Pacing};
 use crate::relay::Relay;
+use crate::sealing::leader::Briefing;
 use crate::sealing::table::{Summary, Table};
 use crate::state::follower::{Change, Follower};
 use crate::state::replay::Route;

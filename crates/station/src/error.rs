@@ -62,7 +62,7 @@ pub enum Error {
     Refused(String),
     /// No station leads the council. With it comes what is known of each seat.
     #[error(
-        "the council has no leader. Unless the run has closed, start its members or, if most are gone for good, \
+        "the council has no leader. Unless the run has closed, start most trusted stations or, if they are gone for good, \
          use `relaywood recover`:{}", lines(.0)
     )]
     NoLeader(Vec<String>),

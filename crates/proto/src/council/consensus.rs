@@ -3,7 +3,6 @@
 use bytes::Bytes;
 use rand::Rng;
 
-use super::leader::{Briefing, Leader};
 use super::takeover::{Outcome, Takeover};
 use super::wire::{Body, CouncilMessage, Standing};
 use super::{Circumstances, Council, Outsider, Progress, Promise, Testimony, founding_log, send};
@@ -11,6 +10,7 @@ use crate::config::MAX_ARREARS;
 use crate::io::context::Context;
 use crate::relay::Relay;
 use crate::sealing::keeper::Keeper;
+use crate::sealing::leader::{Briefing, Leader};
 use crate::sealing::sealer::Sealer;
 use crate::sealing::table::{Summary, Table};
 use crate::state::follower::Follower;

@@ -5,13 +5,13 @@
 //! | file | its concern |
 //! | --- | --- |
 //! | this one | the seat itself: messages in and out, and committed seals for the node |
-//! | `consensus`, `leader` | the role that the node holds: an outsider, a member or the leader |
+//! | `consensus` | the role that the node holds: an outsider, a member or the leader |
 //! | `election` | when to stand for the lead |
 //! | `writes` | nothing is promised before it is on the disk |
 //! | `rejoin` | earning the vote back after a start |
 //! | `takeover` | founding a new council, when the old one cannot go on |
 //! | `witnesses` | what the other stations must say first, if there is no leader |
-//! | `quorum`, `promise` | how many must say it, and what they promise by it |
+//! | `promise` | what they promise by it. `state::quorum` has how many must |
 //! | `outsider` | what a station with no seat keeps, and answers |
 //! | `leading` | what only a leader does |
 //! | `passing` | how one member passes the leader's entries on to another |
@@ -23,13 +23,11 @@
 mod consensus;
 mod election;
 mod handover;
-mod leader;
 mod leading;
 mod log;
 mod outsider;
 mod passing;
 mod promise;
-mod quorum;
 mod raft;
 mod rejoin;
 pub(crate) mod seats;
@@ -42,14 +40,12 @@ use bytes::Bytes;
 
 pub(crate) use self::consensus::{Consensus, Footing, Members};
 use self::election::Timer;
-pub(crate) use self::leader::{Briefing, TreePolicy};
 use self::leading::Office;
 pub(crate) use self::log::founding_log;
 use self::log::{Log, fresh_log};
 pub(crate) use self::outsider::Outsider;
 use self::passing::Passing;
 pub(crate) use self::promise::Promise;
-pub(crate) use self::quorum::Quorum;
 use self::raft::{Kind, Outgoing, Raft};
 use self::rejoin::{Inquiry, Rejoin};
 pub use self::wire::CouncilMessage;
@@ -182,7 +178,7 @@ impl Council {
     }
 
     /// The amendments that must go in the seal after `chain`, if that is this council's first.
-    fn founding(&self, chain: &Chain) -> &[Amendment] {
+    pub fn founding(&self, chain: &Chain) -> &[Amendment] {
         if generation(chain.term()) < generation(self.raft.last().term) {
             &self.founding
         } else {

@@ -41,7 +41,7 @@ impl Council {
     }
 
     /// On the leader: how many members are getting their entries from it.
-    pub(super) fn fed_directly(&self) -> usize {
+    pub fn fed_directly(&self) -> usize {
         let is_fed = |id| self.raft.replication(id).is_some_and(|progress| progress.is_streaming);
         self.members()
             .filter(|id| *id != self.me && is_fed(*id) && self.feeder(*id).is_none())

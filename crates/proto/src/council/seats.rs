@@ -9,9 +9,9 @@
 
 use std::collections::BTreeMap;
 
-use super::Quorum;
 use super::raft::Raft;
 use super::wire::{Base, SeatChange};
+use crate::state::quorum::Quorum;
 use crate::timers::{MEMBER_TIMEOUT, URGENT_MEMBER_TIMEOUT};
 use crate::{Amendment, Chain, Micros, Roster, SECOND, Settings, StationId};
 

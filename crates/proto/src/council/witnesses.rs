@@ -6,9 +6,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::quorum::Quorum;
 use super::wire::{Progress, Standing, Testimony};
 use crate::config::{DONORS, FIRST_WITNESSES, WITNESSES_AT_ONCE};
+use crate::state::quorum::Quorum;
 use crate::state::term::{MAX_TERM, generation};
 use crate::timers::WITNESS_TURN;
 use crate::{Chain, Metadata, Micros, StationId};

@@ -2,12 +2,13 @@
 //!
 //! | file | its concern |
 //! | --- | --- |
-//! | `sealer` | on the leader: the next seal |
+//! | `leader`, `sealer` | on the leader: whether to seal, and the next seal |
 //! | `table`, `participation` | how the stations are doing, and how many take part |
 //! | `period`, `widths` | the length of a round |
 //! | `keeper`, `optimiser` | the optimiser's state and its step, on the coarse stream |
 
 pub(crate) mod keeper;
+pub(crate) mod leader;
 mod optimiser;
 pub(crate) mod participation;
 pub(crate) mod period;

@@ -14,6 +14,7 @@ pub(crate) mod genesis;
 pub(crate) mod halt;
 pub(crate) mod layout;
 pub(crate) mod ledger;
+pub(crate) mod quorum;
 pub(crate) mod replay;
 pub(crate) mod replica;
 pub(crate) mod rollback;

@@ -2,7 +2,7 @@
 
 use std::io::{IsTerminal, stderr};
 
-use relaywood_proto::{Amendment, Event, Micros, SECOND, Start, Verdict};
+use relaywood_proto::{Amendment, Event, Micros, SECOND, Start, Verdict, generation};
 use tracing::{debug, error, info, warn};
 pub use tracing_subscriber::filter::LevelFilter;
 
@@ -46,6 +46,8 @@ pub(crate) struct Logger {
     refusals: Throttle,
     rejections: Throttle,
     restarts: Throttle,
+    /// The council that made the last seal.
+    generation: Option<u64>,
     /// When to say next that the run is diverging.
     divergence_at: Micros,
 }
@@ -68,6 +70,13 @@ impl Logger {
             }
             Event::Applied { seal, manifest, .. } => {
                 debug!(round = seal.round.0, updates = manifest.len(), "applied a seal");
+                let new = generation(seal.term);
+                if self.generation.replace(new).is_some_and(|old| new > old) {
+                    warn!(
+                        round = seal.round.0,
+                        "the council was lost or cut off, and the stations have founded a new one"
+                    );
+                }
                 let diverging = seal.step.and_then(|step| step.progress.diverging());
                 if let Some(diverging) = diverging.filter(|_| shared.now() >= self.divergence_at) {
                     self.divergence_at = shared.now() + 60 * SECOND;

@@ -1,7 +1,7 @@
 //! One term as the leader: whether to seal, and what goes in each seal besides the sum.
 
-use super::{Council, Quorum};
 use crate::config::{MAX_WINDOW, PAYOUT_SWEEPS};
+use crate::council::Council;
 use crate::guard::Judge;
 use crate::io::context::{Context, Place};
 use crate::relay::Relay;
@@ -11,6 +11,7 @@ use crate::sealing::table::{Summary, Table};
 use crate::sealing::widths::Widths;
 use crate::state::certificates;
 use crate::state::follower::Follower;
+use crate::state::quorum::Quorum;
 use crate::timers::{DRAIN_WAIT, MEMBER_TIMEOUT};
 use crate::{
     AdminCommand, Amendment, Chain, Change, Micros, Report, Roster, Round, Row, SECOND, Station,
@@ -44,7 +45,7 @@ pub(crate) struct Briefing<'a> {
     pub place: Place,
 }
 
-pub(super) struct Leader {
+pub(crate) struct Leader {
     term: u64,
     since: Micros,
     /// There is none until the chain has every seal of the earlier terms.

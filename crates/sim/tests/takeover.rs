@@ -158,3 +158,18 @@ fn a_member_that_survives_founds_the_council_and_keeps_the_optimisers_state() {
     assert!(seals().any(|seal| generation(seal.term) > 0));
     assert!(seals().all(|seal| seal.coarse.is_some_and(|one| one.start != Start::Restarted)));
 }
+
+/// The old council alone has taken a station's trust away.
+#[test]
+fn an_old_council_gives_up_a_change_of_trust_that_never_became_stable() {
+    let mut scenario = scenario(7, 3, vec![fault(10, 30, 0..3, CUT_OFF)]);
+    let changes_of_trust = vec![(10_500 * MS, StationId(6))];
+    scenario.operator = Some(Operator { changes_of_trust, ..Operator::default() });
+    let mut world = World::new(scenario);
+    let trusts =
+        |world: &World| world.node(StationId(0)).unwrap().chain().roster().is_trusted(StationId(6));
+    world.run_until(29 * SECOND).unwrap();
+    assert!(!trusts(&world));
+    assert!(stable_at(&mut world, 45, 0..3) > 100 && trusts(&world));
+    finish(world);
+}

@@ -92,7 +92,7 @@ impl Storage {
         self.seal_log.resume(whole_at);
     }
 
-    /// Notes that the model has moved without the log: a fragment was fetched, or this is no relay.
+    /// Notes that seals go by without being logged. Only a relay with a whole model logs them.
     pub fn note_gap(&mut self) {
         self.has_gap = true;
     }
@@ -122,9 +122,9 @@ impl Storage {
             self.hurry(cx.now, Round(0), chain.layout());
         }
         // After a gap in the log, the disk holds no whole model from its first new checkpoint until its last.
-        if !chain.roster().may_relay(cx.me) {
+        if !chain.roster().may_relay(cx.me) || !replica.is_whole(chain) {
             self.note_gap();
-        } else if self.has_gap && replica.is_whole(chain) {
+        } else if self.has_gap {
             self.has_gap = false;
             self.hurry(cx.now, chain.round(), chain.layout());
         }

@@ -43,6 +43,8 @@ impl Follower {
         let diverges = seal.round == self.chain.round() + 1
             && seal.previous != self.chain.head_digest()
             && (self.chain.roster().is_trusted(seal.signer)
+                // What was abandoned may be the very seal that took its signer's trust away.
+                || seal.term > self.chain.term()
                 || self.chain.metadata().certificates.contains_key(&seal.signer))
             && self.chain.check_signature(seal, &*cx.keys).is_ok();
         if diverges {
@@ -76,7 +78,10 @@ impl Follower {
         if theirs.metadata.admin.leaving.contains_key(&signer) && !roster.is_trusted(signer) {
             return Ok(Some(Change::Unverifiable(peer)));
         }
-        theirs.check(self.chain.metadata(), &*cx.keys)?;
+        theirs.check(self.chain.metadata(), &*cx.keys).or_else(|reason| {
+            self.may_undo_roster(&theirs.seal).then_some(()).ok_or(reason)?;
+            theirs.check(Chain::found(&cx.genesis).metadata(), &*cx.keys)
+        })?;
         if theirs.metadata.admin.epoch() != self.epoch() {
             return Err(Rejection::Mismatch("the epoch of the connection"));
         }
@@ -132,6 +137,15 @@ impl Follower {
             return Ok(None);
         }
         self.enter_epoch(cx, None, start, released)
+    }
+
+    /// Whether `seal` may bring back an older roster. Our last change of trust must not be stable, so that it
+    /// can have been abandoned, and the signer must be trusted even after it.
+    fn may_undo_roster(&self, seal: &Seal) -> bool {
+        let metadata = self.chain.metadata();
+        seal.term > self.chain.term()
+            && metadata.absent.changed_in.1 > self.chain.stable()
+            && metadata.commanded_roster().is_trusted(seal.signer)
     }
 
     /// Whether `seal` is of a later term than a round that we have already, and so of another history.

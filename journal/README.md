@@ -71,6 +71,8 @@ are from the code of the time. [results.md](results.md) has the latest ones.
 - [stable-seals.md](stable-seals.md): old disks on the council, and how long an origin keeps an update
 - [a-new-council.md](a-new-council.md): how most stations go on when the council is lost or cut off
 - [deaths-and-restarts.md](deaths-and-restarts.md): a restart after a death, and stations that cease to count
+- [the-last-whole-model.md](the-last-whole-model.md): a catch-up that left no station with a model to go on from
+- [short-rounds.md](short-rounds.md): rounds too short for the leader's arithmetic
 - [what-the-simulator-found.md](what-the-simulator-found.md) and [removing-rules.md](removing-rules.md)
 - [pinned-seeds.md](pinned-seeds.md): why seeds that once failed are no longer tests, and what replaced each
 - [unseen-scenarios.md](unseen-scenarios.md): random scenarios, what they found, and what still fails

@@ -61,6 +61,7 @@ are from the code of the time. [results.md](results.md) has the latest ones.
 
 - [station-costs.md](station-costs.md) and [ten-thousand-stations.md](ten-thousand-stations.md)
 - [pytorch-front.md](pytorch-front.md), [large-model-memory.md](large-model-memory.md) and [large-model-rounds.md](large-model-rounds.md)
+- [hardware.md](hardware.md): BatchNorm's statistics in the closing seal, GPUs, DDP and trainers
 - [coarse-stream.md](coarse-stream.md): rounded changes outward, and an optimiser that only the council keeps
 - [large-model-preconditioner.md](large-model-preconditioner.md): what the new step cost a large model, and rounds that were too short
 - [averaging.md](averaging.md): our own coder, threads, and the race with gloo and hivemind

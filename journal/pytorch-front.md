@@ -45,7 +45,7 @@ What that costs was measured later, on the digits example with BatchNorm for its
 | recomputed on all of the data | 97.0, 97.1, 96.7 |
 
 So a plain mean is needed, and is enough. `average_buffers` takes it from the stations' files. To take it over
-the tree would need a second kind of round, for a few kilobytes once in a run; that was not built.
+the tree would need a second kind of round, for a few kilobytes once in a run; that came [later](hardware.md).
 The lab's scorer had used the buffers of a new model, and so gave nonsense for BatchNorm. It now takes the mean.
 
 ## Scripts in the lab

@@ -54,8 +54,9 @@ impl Witnesses {
         self.testimony.values()
     }
 
+    /// Those outside the council that have answered, the fastest link first.
     pub fn heard(&self) -> impl Iterator<Item = StationId> {
-        self.testimony.keys().copied()
+        self.quorum.outside().iter().copied().filter(|id| self.testimony.contains_key(id))
     }
 
     pub fn have_all_answered(&self) -> bool {

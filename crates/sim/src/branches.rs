@@ -21,6 +21,8 @@ pub(crate) struct Branches {
     pub is_overrun: bool,
     /// Whether seals that are not stable may be abandoned.
     pub may_abandon: bool,
+    /// The same, for the seals of councils before this generation alone.
+    pub replaced_before: u64,
     /// Whether anything goes.
     pub is_unjudged: bool,
     /// The stations that have gone back to their disks from before the run's start.
@@ -115,7 +117,7 @@ impl Record {
             (first, previous) = (earlier.seal.round, earlier.seal.previous);
         }
         let is_replaced = generation(seal.term) < generation(head.term) && first <= head.round;
-        if is_replaced && self.branches.may_abandon && seal.stable < first {
+        if is_replaced && self.may_abandon(seal.term) && seal.stable < first {
             self.branches.detour = Some((head.round, head.digest()));
         }
     }
@@ -152,9 +154,15 @@ impl Record {
         Ok(())
     }
 
+    /// Whether unstable seals of this term may be abandoned.
+    fn may_abandon(&self, term: u64) -> bool {
+        self.branches.may_abandon || generation(term) < self.branches.replaced_before
+    }
+
     fn check_abandonment(&mut self, first: Round) -> Checked {
         let fork = |detail| Err(Violation::new("no fork", detail));
-        if !self.branches.may_abandon {
+        let last_term = self.seals.last().map_or(0, |last| last.seal.term);
+        if !self.may_abandon(last_term) && self.branches.detour.is_none() {
             return fork(format!("round {first} has two seals"));
         }
         if self.branches.is_unjudged
@@ -172,7 +180,7 @@ impl Record {
 
     /// Whether so many disks have been lost that the stable `round` may go with them.
     pub(crate) fn is_beyond_promises(&self, round: Round) -> bool {
-        self.branches.may_abandon
+        (self.branches.may_abandon || self.branches.replaced_before > 0)
             && !self.has_lost_only_the_councils_disks()
             && self.was_lost(round)
     }

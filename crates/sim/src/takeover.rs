@@ -30,7 +30,7 @@ pub(crate) struct Answers {
 }
 
 impl World {
-    /// Lets unstable seals be abandoned, from the first seal of a council whose founder had waited as it must.
+    /// Lets the unstable seals of earlier councils be abandoned, if a new one's founder has waited as it must.
     pub(crate) fn watch_for_takeover(&mut self, station: StationId, what: &Happening) {
         let (now, answers) = (self.agenda.now(), &mut self.answers);
         match what {
@@ -42,7 +42,11 @@ impl World {
                 let last = self.record.seals.last();
                 if generation(seal.term) > last.map_or(0, |last| generation(last.seal.term)) {
                     let was_stuck = last.is_some_and(|last| now - last.at > PATIENCE);
-                    self.record.branches.may_abandon |= answers.was_due || was_stuck;
+                    let is_due = answers.was_due || was_stuck;
+                    let replaced = &mut self.record.branches.replaced_before;
+                    if is_due {
+                        *replaced = generation(seal.term).max(*replaced);
+                    }
                     self.has_had_three_voters = false;
                 }
                 if self.answers.asking.contains_key(&station)
@@ -72,10 +76,9 @@ impl World {
             let heard_at = self.answers.at.get(&(asker, *member));
             *member != asker && heard_at.is_none_or(|at| self.now() - at > SILENCE)
         };
-        !self.record.branches.may_abandon
-            && self.node(asker).is_some_and(|node| {
-                node.chain().metadata().council.iter().any(is_silent) && !node.status().rooted
-            })
+        self.node(asker).is_some_and(|node| {
+            node.chain().metadata().council.iter().any(is_silent) && !node.status().rooted
+        })
     }
 
     /// Most of the council, or all of it, dies for good, if those that are left could vouch. No operator helps.

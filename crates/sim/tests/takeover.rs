@@ -60,6 +60,16 @@ fn a_majority_gives_receipts_within_15_s_of_losing_the_council() {
     }
 }
 
+/// Some of them knew of nobody but the dead, and their neighbours on the roster take no children.
+#[test]
+fn partly_trusted_stations_find_the_new_council() {
+    let mut scenario = scenario(48, 3, vec![fault(10, 60, 0..3, KILL)]);
+    scenario.machines[12..].iter_mut().for_each(|machine| machine.trust = Trust::Partial);
+    let mut world = World::new(scenario);
+    let last = round_at(&mut world, 11, 3);
+    assert!(stable_at(&mut world, 30, 3..48) > last);
+}
+
 #[test]
 fn a_council_that_is_away_for_a_few_seconds_is_not_replaced() {
     for harm in [KILL, Harm::Pause, CUT_OFF] {

@@ -73,7 +73,9 @@ impl Council {
                 office.pace.tick(tick, self.me, self.raft.log());
             }
             // One that stood because nobody else could must pass on its log before it makes way.
-            let needed = self.log().applied.voters.len() == 1
+            // A founder's first recruit could not be elected until it had all of the founder's log.
+            let needed = self.log().applied.voters.len()
+                <= 1 + usize::from(!self.founding.is_empty())
                 || self.leading_term().is_some() && !self.is_established()
                 || self.timer.leaderless_since.is_some_and(|since| now - since > 8 * timeout);
             let is_learner = !self.is_voting();

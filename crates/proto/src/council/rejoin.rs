@@ -21,7 +21,6 @@ use super::wire::{Base, Body, Position, Progress, Standing, Testimony};
 use super::witnesses::{Logs, Witnesses};
 use super::{Circumstances, Council, CouncilMessage, send};
 use crate::io::effects::Effects;
-use crate::state::quorum::Quorum;
 use crate::state::term::{ballot, generation, next_ballot};
 use crate::timers::{PING_INTERVAL, WITNESS_WAIT};
 use crate::{File, Micros, StationId};
@@ -302,13 +301,8 @@ impl Council {
         let Rejoin::Asking(inquiry) = &mut self.rejoin else { return };
         inquiry.note(now, self.me, Standing { led: false, ..standing });
         let (ours, mut voters) = (Progress::of(around.chain), inquiry.logs.voters(around.chain));
-        // A member that has lost its vote for want of a successor is a witness only if it answers.
-        let metadata = around.chain.metadata();
-        let is_silent = |id: &StationId| !voters.contains(id) && !inquiry.logs.has(*id);
-        let keeps_seat = voters.len() > 1
-            && around.seats.iter().any(is_silent)
-            && Quorum::new(metadata, around.seats).is_council_alone();
-        inquiry.witnesses.summon(metadata, if keeps_seat { around.seats } else { &voters });
+        // A seat without a vote is inside the council too, as it is for a stable seal.
+        inquiry.witnesses.summon(around.chain.metadata(), &[around.seats, &voters].concat());
         // The term was chosen on the word of a quorum that may be none any more.
         inquiry.is_unused &= around.testimony.recounted <= inquiry.raised.1;
         // A recruit must not raise the terms of a council that it is no part of yet.

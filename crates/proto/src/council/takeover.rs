@@ -49,6 +49,8 @@ struct Attempt {
     asked_at: Option<Micros>,
     /// Since when enough stations have been answering.
     informed_at: Option<Micros>,
+    /// Since when their answers have shown no council that could go on.
+    hopeless_since: Option<Micros>,
     /// The term that they are asked to promise, and how far we had come when we chose it.
     raised: Option<(u64, Progress)>,
     witnesses: Witnesses,
@@ -304,6 +306,7 @@ impl Attempt {
         let (now, ours, seats) = (cx.now, Progress::of(chain), &chain.metadata().council);
         let silence = SILENCE + 4 * cx.settings().busy_time();
         self.logs.forget_before(now - silence - TAKEOVER_AFTER / 2);
+        self.witnesses.retain(|id| self.logs.has(id));
         let claimed = self.witnesses.newest().max(ours);
 
         // A promise that was made while we had fewer seals says nothing of those that we have taken since.
@@ -320,10 +323,14 @@ impl Attempt {
             let has_waited = has_heard_all || waited > silence && ours.round > Round(0);
             let is_patient =
                 waited < CLAIM_PATIENCE && (claimed > ours || self.council_lives(chain, claimed));
-            if is_fit && has_waited && !is_patient && self.is_backed(ours, |one| !one.has_leader) {
+            // The answers are of different ages, so a council that has just moved can look as if it could not.
+            self.hopeless_since = (!is_patient).then(|| self.hopeless_since.unwrap_or(now));
+            let is_due =
+                has_waited && self.hopeless_since.is_some_and(|at| now - at > TAKEOVER_AFTER / 2);
+            if is_fit && is_due && self.is_backed(ours, |one| !one.has_leader) {
                 let highest = self.witnesses.promised().max(claimed.term).max(self.logs.term());
                 self.raised = Some((founding_term(cx.me, highest)?, ours));
-                self.asked_at = None;
+                (self.asked_at, self.hopeless_since) = (None, None);
                 self.witnesses.forget();
             }
             return None;

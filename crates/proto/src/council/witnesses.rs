@@ -46,6 +46,10 @@ impl Witnesses {
         self.testimony.clear();
     }
 
+    pub fn retain(&mut self, test: impl Fn(StationId) -> bool) {
+        self.testimony.retain(|id, _| test(*id));
+    }
+
     pub fn get(&self, id: StationId) -> Option<&Testimony> {
         self.testimony.get(&id)
     }

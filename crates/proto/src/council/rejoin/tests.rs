@@ -1,5 +1,6 @@
 use super::*;
 use crate::Round;
+use crate::state::quorum::Quorum;
 
 fn floor_from(logs: &[Option<u64>], voters: u32) -> Option<u64> {
     floor_with(logs, voters, |_| {})

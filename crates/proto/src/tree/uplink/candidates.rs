@@ -6,6 +6,9 @@ use crate::timers::{URGENT_SEARCH, WIDEN_EVERY};
 use crate::tree::links::{Answer, Links};
 use crate::{Chain, Choice, Micros, SECOND, StationId};
 
+/// A prime beyond any roster's size, so that its multiples come to every place.
+const SCATTER: u64 = 2_654_435_761;
+
 #[derive(Clone, Copy)]
 pub(super) struct Candidate {
     pub station: StationId,
@@ -63,11 +66,12 @@ impl Uplink {
         }
         if searched > 3 * URGENT_SEARCH && (urgent || searched > 10 * URGENT_SEARCH) {
             // The council that we know of may be long gone. Try the whole roster, a few at a time.
-            let roster = chain.roster();
+            // Neighbours on the roster are often alike, and gone together, so the picks are scattered.
+            let relays = Vec::from_iter(chain.roster().relays());
             let turn = (searched / (3 * URGENT_SEARCH)) as usize * 2 + self.me.index();
-            let strangers = (turn..turn + 2).map(|i| StationId((i % roster.0.len()) as u32));
-            candidates
-                .extend(strangers.filter(|id| roster.may_relay(*id)).map(Candidate::last_resort));
+            let place = |pick: usize| (pick as u64 * SCATTER % relays.len().max(1) as u64) as usize;
+            let strangers = (turn..turn + 2).filter_map(|pick| relays.get(place(pick)));
+            candidates.extend(strangers.copied().map(Candidate::last_resort));
         }
         candidates.extend(self.lender.filter(|_| trouble.is_some()).map(Candidate::last_resort));
         candidates.extend(self.donors.iter().copied().map(Candidate::planned));

@@ -1,0 +1,63 @@
+# A new council
+
+## The problem
+
+In `council-gone.toml` four leaders die in a row. 124 of 128 stations were well, and nothing was sealed until an operator acted. Around that
+hole had grown three partial ways back: a bare majority after 5 s, empty logs made up for by witnesses, and a new log on a fetched model. Each
+needed the old members to answer.
+
+## The options
+
+| option | |
+| --- | --- |
+| Raft among all the trusted stations, with no council | One layer in place of two. But every cut-off leader would undo seals, an even split would stop the run, and it is a long rewrite. Not built |
+| Have the stations start an epoch, as `recover` does | An epoch starts its terms afresh, so the promises would not carry over, and it rests on the operator's signature. Not built |
+| Send every leaderless restart through a takeover | It would retire the floor and the raised terms too. But a blackout would then abandon seals that had committed and were on no other disk yet, and restart the council from one voter. Not built |
+| **Keep the floor for a council that is whole, and replace it in every other case** | Chosen. The vouching and the promise were the first phase of Paxos already. Any station may now run it, and the three partial ways are gone |
+
+## Which side goes on
+
+Before, a council with a third of the roster sealed on through any partition. Once the other side can take over, all of that would be undone at the
+healing, and its stations would have trained on a history that never was. So the leader pauses if the stations that it misses could vouch. The price is that
+losing between half and two thirds of the trusted stations at once now stops sealing, where it used to go on without receipts. Nothing can tell that from a partition.
+
+The smaller side still undoes about four seconds of seals. A shorter wait would pause healthy runs on slow links, and no wait can make it none,
+since one seal can always be in flight.
+
+## What two councils break
+
+Several things were safe only because there had never been two councils at once. All were found on paper, before any seed.
+
+- **A member could be elected in a term that another had raised,** with nobody vouching. A cut-off council that restarted often enough would have
+  outranked its successor. A member now stands only in a ballot that it knows was vouched for.
+- **Members shared a promise,** which Raft then made unique. Two founders have no Raft between them. Writing the founder's name in the promise fails if a disk is
+  wiped in between, so the name is part of the term. A council raises its ballot only within its own generation.
+- **A seat made an absent station count,** so an old council could have seated its way to a majority. So could an operator who added
+  stations on its side, or distrusted several on the other.
+- **The stable round was told without its term.** A longer branch of an older council would have passed for having it, if its only holder in the quorum was catching up.
+- **A plain majority forks with one old disk.** A station that has restarted is in doubt until it has heard a leader, as in
+  restart-rollback quorums (Dinis et al., 2023). That is applied to the takeover only. To apply it to stable seals too would stop the receipts of three stations after one death and one restart, so
+  a disk that goes back *after* it has promised remains a limit.
+
+A founder also fetches first and asks afterwards, and an answer cannot outlive its connection. Those are the two other ways in which a model checker had forked a design like this one.
+
+## What we had wrong at first
+
+| guess | what happened |
+| --- | --- |
+| Silence counts from the first question | A station that had itself been cut off took over within a second of its return (ending 5000103). It now counts from when a quorum answers |
+| Any station that asks should hold the others back | Two without a model took turns for ever, and the one that had it never asked (upheaval 5001942) |
+| A leader that seals has nothing to look for | A council of one sealed on by itself after the healing, since nobody dialled it (ending 6000354). It now asks whenever nothing becomes stable |
+| Promises to a founder that gave up do no harm | They take those stations out of every later count, and one death then stopped the run (seed 96). The leader now gives way early |
+| Most empty disks may start the run again | They did, while the only stations that had it were paused. With no seal at all, every station must answer |
+
+Seeds shift with the code, so these no longer show it.
+
+## Whose word makes a founder
+
+Stations take metadata only from one that has provably had a seat. A founder may never have had one. The signatures of its whole quorum would be
+21 kB at 640 stations, in metadata that is hashed at every seal. It shows one, from another trusted station. That stops a lone liar, but not two.
+
+## Figures
+
+FIGURES

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use relaywood_proto::{MS, Micros, SECOND, StationId};
-use relaywood_sim::{Fault, Happening, Harm, Loss, Scenario, Target, World};
+use relaywood_sim::{Fault, Happening, Harm, Loss, Operator, Scenario, Target, World};
 
 const COUNCIL: std::ops::Range<u32> = 0..3;
 const OUTSIDE: std::ops::Range<u32> = 3..5;
@@ -25,14 +25,18 @@ fn count_whole(world: &World) -> usize {
     OUTSIDE.filter(|id| world.node(StationId(*id)).unwrap().status().whole).count()
 }
 
-/// Both stations outside the council have been away, so nothing is stable beyond what they hold. They have
-/// just taken the council's metadata, and not its model.
-fn catching_up() -> World {
+fn cluster() -> Scenario {
     let mut scenario = Scenario { calm_at: 70 * SECOND, reckless: true, ..Scenario::quiet(5, 1) };
     scenario.set_model(3000, 3);
     (scenario.settings.council_size, scenario.settings.round_ms) = (Some(3), Some(60));
     scenario.as_bytes = false;
-    let mut world = World::new(scenario);
+    scenario
+}
+
+/// Both stations outside the council have been away, so nothing is stable beyond what they hold. They have
+/// just taken the council's metadata, and not its model.
+fn catching_up() -> World {
+    let mut world = World::new(cluster());
     world.run_until(8 * SECOND).unwrap();
     strike(&mut world, OUTSIDE, 15 * SECOND, Harm::Partition { inward: true, outward: true });
     world.run_until(23 * SECOND - MS).unwrap();
@@ -62,17 +66,29 @@ fn stations_go_back_to_their_whole_model_if_the_councils_disks_are_lost_while_th
     }
 }
 
+/// A leaf logs no seals. This station is one for far less than the time between two routine checkpoints.
 #[test]
-fn a_model_that_has_been_fetched_is_whole_on_the_disk_at_once() {
-    let mut world = catching_up();
-    let (jumped_to, saved) = (world.record().round(), Rc::new(Cell::new(false)));
-    let sink = saved.clone();
-    world.watch(move |_, station, what| {
-        if let (StationId(3), Happening::Stored(seal)) = (station, what) {
-            sink.set(seal.is_some_and(|seal| seal.round.0 + 50 > jumped_to.0));
-        }
-    });
-    run_until(&mut world, |world| world.node(StationId(3)).unwrap().status().whole);
-    world.run_until(world.now() + 200 * MS).unwrap();
-    assert!(saved.get());
+fn a_gap_in_the_log_of_seals_is_closed_at_once() {
+    for at_s in [8, 12, 15] {
+        let changes_of_trust = [at_s, at_s + 2].map(|at_s| (at_s * SECOND, StationId(3))).into();
+        let operator = Some(Operator { changes_of_trust, ..Operator::default() });
+        let (mut world, saved) =
+            (World::new(Scenario { operator, ..cluster() }), Rc::new(Cell::new(None)));
+        let sink = saved.clone();
+        world.watch(move |_, station, what| {
+            if let (StationId(3), Happening::Stored(seal)) = (station, what) {
+                sink.set(seal.map(|seal| seal.round));
+            }
+        });
+        let is_trusted = |world: &World| {
+            world
+                .node(StationId(3))
+                .is_none_or(|node| node.chain().roster().is_trusted(StationId(3)))
+        };
+        run_until(&mut world, |world| !is_trusted(world));
+        run_until(&mut world, is_trusted);
+        let relays_from = world.node(StationId(3)).unwrap().status().round;
+        world.run_until(world.now() + 200 * MS).unwrap();
+        assert!(saved.get() >= Some(relays_from), "{at_s}: {:?} for {relays_from}", saved.get());
+    }
 }

@@ -183,3 +183,17 @@ fn an_old_council_gives_up_a_change_of_trust_that_never_became_stable() {
     assert!(stable_at(&mut world, 45, 0..3) > 100 && trusts(&world));
     finish(world);
 }
+
+/// The station whose trust is to go founds the new council.
+#[test]
+fn a_council_that_may_have_been_replaced_takes_no_stations_trust_away() {
+    let mut scenario = scenario(7, 3, vec![fault(10, 30, 0..3, CUT_OFF)]);
+    scenario.machines[3].link_mbit = 99.0;
+    scenario.machines[4..].iter_mut().for_each(|machine| machine.link_mbit = 50.0);
+    let changes_of_trust = vec![(20 * SECOND, StationId(3))];
+    scenario.operator = Some(Operator { changes_of_trust, ..Operator::default() });
+    let mut world = World::new(scenario);
+    world.run_until(29 * SECOND).unwrap();
+    assert!(world.node(StationId(0)).unwrap().chain().roster().is_trusted(StationId(3)));
+    finish(world);
+}

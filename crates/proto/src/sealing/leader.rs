@@ -299,11 +299,15 @@ impl Leader {
     ) -> Option<Amendment> {
         let sealer = self.sealer.as_ref()?;
         let metadata = sealer.tip().metadata();
+        // A council that may have been replaced could demote the very founder of the new one, and never join it.
+        let is_in_doubt = |entry: &Station| {
+            entry.trust != Trust::Removed && self.may_be_replaced(cx.now, chain, table)
+        };
         let must_wait = |command: &AdminCommand| match &command.change {
             Change::Amend(id, entry) if entry.trust != Trust::Full || entry.address.is_none() => {
                 metadata.roster.may_relay(*id)
                     && !metadata.council.contains(id)
-                    && !(self.may_distrust(entry) && is_only_change)
+                    && (is_in_doubt(entry) || !(self.may_distrust(entry) && is_only_change))
             }
             _ => false,
         };

@@ -227,23 +227,24 @@ pub(crate) const MAX_DEBTS: usize = 32;
 /// The poisoning detector watches only a station that uses more than this share of the clip. Ordinary
 /// ones use a quarter.
 pub(crate) const HEAVY_CLIPS: f32 = 0.6;
-/// It must also use this many times the watcher's own norm, in case the clip is just out of date.
+/// It must also use this many times the watcher's own norm, in case the clip is just out of date, or else
+/// more than the whole clip. An attack lengthens the watcher's gradients too.
 pub(crate) const HEAVY_NORMS: f32 = 1.5;
 /// The weight of one offer in the running mean of spending.
-pub(crate) const SPENDING_BLEND: f32 = 0.1;
+pub(crate) const SPENDING_BLEND: f32 = 0.2;
 /// The same, in the running mean of vectors.
 pub(crate) const VECTOR_BLEND: f32 = 0.02;
 /// The first offers only start the running means.
 pub(crate) const WARM_UP_OFFERS: u32 = 4;
 /// The offers from one judgement to the next.
-pub(crate) const OFFERS_PER_JUDGEMENT: u32 = 24;
+pub(crate) const OFFERS_PER_JUDGEMENT: u32 = 6;
 /// The evidence that each judgement overlooks, in standard errors, so that noise does not add up.
 pub(crate) const EVIDENCE_FORGIVEN: f32 = 1.5;
 /// The total of the remaining evidence that convicts.
 pub(crate) const EVIDENCE_TO_CONVICT: f32 = 6.0;
 /// While the run's loss is under this share of its first, nobody is convicted. The clip has fallen with
 /// it, so any station that still has something to teach looks heavy.
-pub(crate) const HARMLESS_LOSS: f32 = 0.03;
+pub(crate) const HARMLESS_LOSS: f32 = 0.05;
 /// The offers of several updates that are taken for a backlog, and not studied.
 pub(crate) const MOST_BACKLOG_OFFERS: u32 = 128;
 /// A large model is judged on this many values of a fragment, so that a suspect takes at most half a megabyte.

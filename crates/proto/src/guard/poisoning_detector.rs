@@ -110,7 +110,7 @@ impl PoisoningDetector {
         let Some(last) = self.last_sweeps.insert(offer.fragment, offer.sweep) else { return false };
         self.clips += SPENDING_BLEND * (offer.clips - self.clips);
         self.sweeps += SPENDING_BLEND * (offer.sweep.saturating_sub(last) as f32 - self.sweeps);
-        if self.clips <= self.sweeps * HEAVY_CLIPS.max(HEAVY_NORMS * offer.own_clips) {
+        if self.clips <= self.sweeps * (HEAVY_NORMS * offer.own_clips).clamp(HEAVY_CLIPS, 1.0) {
             self.case = None;
             return false;
         }
@@ -186,6 +186,7 @@ mod tests {
         /// What the station multiplies its gradient by.
         sign: f32,
         clips: f32,
+        own_clips: f32,
         is_several: bool,
         loss_left: f32,
         /// Where the weights start, and where the crowd wants them.
@@ -197,6 +198,7 @@ mod tests {
     const REVERSED: Trial = Trial {
         sign: -1.0,
         clips: 1.0,
+        own_clips: 0.25,
         is_several: false,
         loss_left: 0.5,
         crowd: 0.0,
@@ -205,7 +207,7 @@ mod tests {
 
     /// The sweep of the station's conviction.
     fn conviction(trial: Trial) -> Option<u64> {
-        let Trial { sign, clips, is_several, loss_left, crowd, is_far } = trial;
+        let Trial { sign, clips, own_clips, is_several, loss_left, crowd, is_far } = trial;
         let (mut rng, mut detector) = (StdRng::seed_from_u64(1), PoisoningDetector::default());
         let (mut weights, boosts) = (vec![crowd; 200], [(0..200, 1.0)]);
         (0..2000).find(|&sweep| {
@@ -221,7 +223,7 @@ mod tests {
                 weights: &weights,
                 loss_left,
                 clips,
-                own_clips: 0.25,
+                own_clips,
             });
             for (weight, value) in weights.iter_mut().zip(values) {
                 let others = *weight - crowd + rng.random_range(-5.0..5.0);
@@ -240,6 +242,13 @@ mod tests {
     #[test]
     fn a_station_of_ordinary_weight_is_not_judged() {
         assert_eq!(conviction(Trial { clips: 0.4, ..REVERSED }), None);
+    }
+
+    #[test]
+    fn a_watcher_whose_own_gradients_are_long_still_judges_one_that_is_over_the_clip() {
+        let suffering = Trial { own_clips: 1.0, ..REVERSED };
+        assert_eq!(conviction(Trial { clips: 0.9, ..suffering }), None);
+        assert!(conviction(Trial { clips: 1.2, ..suffering }).is_some());
     }
 
     #[test]

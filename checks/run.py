@@ -147,6 +147,17 @@ class Run:
         return any(term > seal["term"] and first <= seal["round"] for term, first in firsts)
 
     @cached_property
+    def _abandoned_places(self) -> set[int]:
+        return {place for place, line in enumerate(self.lines) if self.is_abandoned(line)}
+
+    def abandoned_at(self, story: dict) -> list[tuple[float, dict]]:
+        """The abandoned seals that a station applied, and when."""
+        applied = ((at_s, place) for at_s, event, place in story["metadata"] if event == "applied")
+        return [
+            (at_s, self.lines[place]) for at_s, place in applied if place in self._abandoned_places
+        ]
+
+    @cached_property
     def arrivals(self) -> np.ndarray:
         """For each station and round, when the station first had that round or a later one."""
         times = np.full((len(self.stories), max(self.seals) + 1), np.inf)

@@ -140,13 +140,18 @@ def receipts_are_final(run: Run) -> Finding:
     stable = list(accumulate((seal["stable"] for seal in run.seals.values()), max))
     first_had_s = run.arrivals.min(axis=0)
     for story, arrivals in zip(run.stories, run.arrivals, strict=True):
-        uncopied = _uncopied_spans(run, story)
+        uncopied, astray = _uncopied_spans(run, story), run.abandoned_at(story)
         for at_s, name, *_ in _verdicts_told(story):
             if verdict := run.verdicts.get(name):
                 # The power may go before the station's last seals are copied, so others' stand in.
                 heard_s = first_had_s if any(a < at_s < b for a, b in uncopied) else arrivals
                 at = bisect_left(stable, verdict.round)
                 is_stable = at < len(rounds) and heard_s[rounds[at]] <= at_s + SAME_MOMENT_S
+                # A seal that was abandoned may still have been right to call an earlier one stable.
+                is_stable = is_stable or any(
+                    seal["stable"] >= verdict.round and had_s <= at_s + SAME_MOMENT_S
+                    for had_s, seal in astray
+                )
                 found.require(is_stable, f"{name} had its receipt before its seal was stable")
                 waits_s.append(round(at_s - arrivals[verdict.round], 2))
     waits_s.sort()
@@ -227,10 +232,13 @@ def backlogs(run: Run) -> Finding:
     sweep_s = run.fragments * min(seal["period_us"] for seal in run.seals.values()) / 1e6
     for story, station, arrivals in zip(run.stories, plan.stations, run.arrivals, strict=True):
         logged_s = [story["metadata"][0][0], *sorted(update[1] for update in story["accepted"])]
+        astray_s = {seal["round"]: had_s for had_s, seal in reversed(run.abandoned_at(story))}
         for name, at_s, base, *_ in story["accepted"]:
             backlog, verdict = run.updates[name].backlog, run.verdicts.get(name)
             if verdict and backlog > (verdict.round - base) // run.fragments:
-                since_s = logged_s[max(0, bisect_left(logged_s, min(arrivals[base], at_s)) - 1)]
+                # Only until the station has the kept seal can the base be an abandoned one.
+                had_s = arrivals[base] if arrivals[base] <= at_s else astray_s.get(base, at_s)
+                since_s = logged_s[max(0, bisect_left(logged_s, min(had_s, at_s)) - 1)]
                 most = (at_s - since_s + 2 / station.steps_per_s + 1) / sweep_s
                 breach = f"{name} claims a backlog of {backlog}, and had time for {most:.0f}"
                 found.require(backlog <= most, breach)

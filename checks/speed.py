@@ -129,11 +129,13 @@ def repair(run: Run) -> Finding:
         is_present = np.isfinite(ends)
         for fault in run.faults_on(station, AWAY):
             is_present &= (ends < fault.begin_s) | (begins > _recovered_s(run, fault))
-        limits_s = np.full(len(ends), run.plan.repair_s)
+        due_s = begins + run.plan.repair_s
         for fault in _takeovers(run):
-            limits_s[(begins < fault.begin_s + ONSET_S) & (fault.begin_s < ends)] = TAKEOVER_S
+            due_s = np.maximum(
+                due_s, (fault.begin_s + TAKEOVER_S) * (begins > fault.begin_s - ONSET_S)
+            )
         silences_s = ends[is_present] - begins[is_present]
-        if silence_s := silences_s[silences_s > limits_s[is_present]].max(initial=0):
+        if silence_s := silences_s[(ends > due_s)[is_present]].max(initial=0):
             found.breaches.append(f"{station}: no seal for {silence_s:.1f} s")
         longest_s = max(longest_s, silences_s.max(initial=0))
     found.figures["longest_silence_s"] = round(longest_s, 3)
@@ -239,7 +241,7 @@ def sealed_pace(run: Run) -> Finding:
         others = [station for station in others if not (station.wild or station.pushes)]
         spared = [station.number for station in others]
         begin_s = _resumed_s(run, fault) if fault.takes_council else fault.begin_s
-        begin_s, end_s = begin_s + run.plan.repair_s, min(fault.end_s, times.max())
+        begin_s, end_s = begin_s + run.plan.repair_s, min(fault.end_s, run.training_end_s)
         allowed_per_s = sum(min(s.steps_per_s * run.fragments, 1 / ROUND_S) for s in others)
         if spared and end_s - begin_s > 10 * ROUND_S:
             count = (np.isin(origins, spared) & (begin_s <= times) & (times < end_s)).sum()

@@ -386,13 +386,13 @@ def seals_stop_between_faults(run):
         line[0] += 60 * (line[0] > run.faults[0].end_s + 0.5)
 
 
-@caught_by(speed.repair, "no seal for 15.")
+@caught_by(speed.repair, "4: no seal for")
 def a_new_council_is_slow_to_take_over(run):
     run.faults[:] = [replace(run.faults[0], takes_council=True)]
     lines = run.stories[4]["metadata"]
     before = [line for line in lines if line[0] < run.faults[0].begin_s]
     for line in lines[len(before) :]:
-        line[0] = before[-1][0] + speed.TAKEOVER_S + 0.5
+        line[0] = run.faults[0].begin_s + speed.TAKEOVER_S + 0.1
 
 
 @caught_by(speed.pace, "bystanders kept 0.949")

@@ -190,7 +190,7 @@ def sums(run: Run) -> Finding:
                 break
             total += offer[0]
             steps = [u.quant_step / seal["round_params"]["scale"]["quant_step"] for u in updates]
-            if offer[1] and all(round(step, 5) in (1, 2, 4, 8) for step in steps):
+            if offer[1] and all(round(step, 6) in range(1, 9) for step in steps):
                 scaled = zip(steps, updates, strict=True)
                 accepted = sum(round(step) * update.checksum for step, update in scaled) % 2**32
                 found.require(accepted == offer[0], f"{names} changed after acceptance")

@@ -73,6 +73,8 @@ pub(crate) const NOMINAL_BITS: f32 = 5.0;
 pub(crate) const COARSE_BITS: f32 = 0.6;
 /// The same, for updates that are rounded so many times more finely.
 pub(crate) const REFINED_BITS: [(u32, f32); 3] = [(2, 0.95), (4, 1.45), (8, 2.25)];
+/// A link that does not set the pace has this share of it filled by finer updates.
+pub(crate) const REFINED_SHARE: f32 = 0.65;
 /// No rounding is chosen that would make the whole sum wider than this. So many origins' errors average out.
 pub(crate) const MOST_REFINED_BITS: f32 = 5.6;
 /// On the coarse stream, a station may work through this many rounds before it next answers.

@@ -173,8 +173,11 @@ fn a_member_that_pauses_for_seconds_of_short_rounds_keeps_its_optimiser() {
 fn a_slow_link_rounds_coarsely_and_the_others_finely_and_their_sums_are_exact() {
     let mut scenario = Scenario { calm_at: 1000 * SECOND, ..Scenario::quiet(6, 1) };
     scenario.use_coarse_stream();
+    scenario.set_model(PARAMETERS, 2);
     (scenario.settings.refinement, scenario.steady_norms) = (8, true);
-    for (machine, mbit) in scenario.machines.iter_mut().zip([500.0, 76.0, 74.0, 40.0, 31.0, 20.0]) {
+    for (machine, mbit) in
+        scenario.machines.iter_mut().zip([500.0, 500.0, 500.0, 500.0, 20.0, 20.0])
+    {
         machine.link_mbit = mbit;
     }
     let mut world = World::new(scenario);
@@ -187,5 +190,5 @@ fn a_slow_link_rounds_coarsely_and_the_others_finely_and_their_sums_are_exact() 
                 accepted.update.quant_step / round_params.scale.quant_step;
         }
     }
-    assert_eq!(multiples, [1.0, 1.0, 2.0, 4.0, 8.0, 8.0]);
+    assert_eq!(multiples, [1.0, 1.0, 1.0, 1.0, 8.0, 8.0]);
 }

@@ -67,9 +67,10 @@ fn as_accepted(evidence: &Evidence, seal: &Applied, offer: &Offer) -> Option<u32
         match entry.verdict {
             Verdict::Refused { .. } => Some(total),
             Verdict::Full => {
-                let multiple = update.quant_step / seal.round_params?.scale.quant_step;
+                let step = seal.round_params?.scale.quant_step;
+                let multiple = f64::from(update.quant_step) / f64::from(step);
                 let scaled = update.checksum.wrapping_mul(multiple as u32);
-                [1.0, 2.0, 4.0, 8.0].contains(&multiple).then(|| total.wrapping_add(scaled))
+                (multiple.fract() == 0.0 && multiple <= 8.0).then(|| total.wrapping_add(scaled))
             }
             _ => None,
         }

@@ -3,6 +3,7 @@
 //! It is told when to flush and when to offer. What is safe to flush and to offer, it decides itself.
 
 mod fence;
+mod grain;
 mod latency;
 mod latency_gauge;
 pub(crate) mod outbox;
@@ -14,6 +15,7 @@ use rand::Rng;
 use relaywood_optim::Sample;
 
 use self::fence::Fence;
+use self::grain::Grain;
 use self::latency::Latency;
 use self::outbox::{Outbox, Outcome};
 use self::weighing::{Pace, Weigher};
@@ -37,6 +39,7 @@ pub(crate) struct Origin {
     outbox: Outbox,
     fence: Fence,
     weigher: Weigher,
+    grain: Grain,
     latency: Latency,
     /// The trainer's latest step time, norm and loss.
     sample: Sample,
@@ -55,6 +58,7 @@ impl Origin {
             outbox,
             fence: Fence::new(cx.now, first_start),
             weigher: Weigher::new(chain.layout()),
+            grain: Grain::new(cx.settings().refinement),
             latency: Latency::new(chain.layout()),
             sample: Sample::default(),
             could_train_at: None,
@@ -239,9 +243,8 @@ impl Origin {
         if cx.settings().norm_bound.is_infinite() {
             scale.clip = f32::INFINITY;
         }
-        let multiple = Rounding::multiple(cx.settings(), chain.roster(), cx.me);
-        scale.quant_step *= multiple as f32;
-        let cap_steps = cap_steps / f64::from(multiple);
+        scale.quant_step *= self.grain.multiple();
+        let cap_steps = cap_steps / f64::from(self.grain.multiple());
         let clip_steps = RoundParams { scale, ..round_params }.clip_steps(len);
         let cap = cap_steps.min(clip_steps * f64::from(weight.max(1.0))) as f32 * scale.quant_step;
         Some(Flush { fragment, weight, backlog: backlog as u32, scale, cap })
@@ -275,7 +278,13 @@ impl Origin {
         if chain.is_over(cx.settings()) {
             return;
         }
+        let len = values.len() as f32;
         let ticket = self.outbox.log(&flush, base, Vector(values), &mut cx.effects);
+        if cx.settings().refinement > 1 {
+            let roster = chain.roster();
+            let room = Rounding::new(cx.settings(), roster).room(roster.link_mbit(cx.me));
+            self.grain.note(self.outbox.newest_bits() as f32 / (room * len));
+        }
         self.weigher.note_update((flush.fragment, flush.weight), due_at, chain.round());
         self.latency.note_write(ticket, due_at);
     }

@@ -173,6 +173,11 @@ impl Outbox {
             && self.next_id.sequence < u32::MAX
     }
 
+    /// The coded size of the last update to be logged, while it waits.
+    pub fn newest_bits(&self) -> usize {
+        self.waiting.back().map_or(0, |(update, _)| 8 * update.values.0.len())
+    }
+
     /// Whether an update to this fragment has been flushed, and not accepted yet.
     pub fn is_logging(&self, fragment: FragmentId) -> bool {
         let unsynced = self.waiting.iter().filter(|(_, state)| matches!(state, State::Unsynced(_)));

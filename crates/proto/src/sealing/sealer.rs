@@ -398,7 +398,11 @@ impl Sealer {
             return None;
         }
         let current = self.tip.latest_round_params();
-        let scale = tune::scale(now, current.map(|round_params| round_params.scale))?;
+        let mut scale = tune::scale(now, current.map(|round_params| round_params.scale))?;
+        if settings.refinement > 1 {
+            // Origins round to small multiples of it, which must be floats too.
+            scale.quant_step = f32::from_bits(scale.quant_step.to_bits() & !0 << 3);
+        }
         let (bound, refuse_after) = tune::staleness_limits(now);
         let staleness_bound = settings
             .staleness_bound

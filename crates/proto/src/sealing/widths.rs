@@ -5,7 +5,7 @@ use relaywood_optim::COARSE_QUANT_STEP;
 use crate::config::{
     COARSE_BITS, FEWEST_WITH_AN_ODD_LINK, NOMINAL_BITS, ODD_LINKS_ONE_IN, REFINED_BITS,
 };
-use crate::{Roster, Settings, StationId};
+use crate::{Roster, Settings};
 
 /// The sizes of a round's vectors, in bits.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -26,29 +26,32 @@ pub(crate) struct Widths {
 /// rounds as finely as its own link allows, and only the slowest are held to half a bit.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct Rounding {
-    slowest_mbit: f32,
+    coarsest_mbit: f32,
     refinement: u32,
 }
 
 impl Rounding {
     pub fn new(settings: &Settings, roster: &Roster) -> Rounding {
-        Rounding { slowest_mbit: slowest_mbit(settings, roster), refinement: settings.refinement }
+        let coarsest_mbit =
+            slowest_mbit(settings, roster).min(settings.coarsest_mbit.unwrap_or(1e6));
+        Rounding { coarsest_mbit, refinement: settings.refinement }
     }
 
-    /// How many times more finely than the slowest a link's station rounds, and the bits that a value then takes.
-    pub fn on_link(self, mbit: f32) -> (u32, f32) {
-        let fits = |&(finer, bits): &(u32, f32)| {
-            finer <= self.refinement && bits * self.slowest_mbit <= COARSE_BITS * mbit
-        };
-        REFINED_BITS.into_iter().rfind(fits).unwrap_or((1, COARSE_BITS))
+    /// The bits for each value that an update may take on a link.
+    pub fn room(self, mbit: f32) -> f32 {
+        COARSE_BITS * (mbit / self.coarsest_mbit).max(1.0)
     }
 
-    /// A station's quantisation step, as a multiple of the round's.
-    pub fn multiple(settings: &Settings, roster: &Roster, id: StationId) -> u32 {
-        match settings.refinement {
-            ..=1 => 1,
-            most => most / Rounding::new(settings, roster).on_link(roster.link_mbit(id)).0,
-        }
+    /// The most that it is expected to take. No station rounds more finely than the round does.
+    fn bits(self, mbit: f32) -> f32 {
+        let finest = REFINED_BITS.into_iter().rfind(|(finer, _)| *finer <= self.refinement);
+        self.room(mbit).min(finest.map_or(COARSE_BITS, |(_, bits)| bits))
+    }
+
+    /// The variance that a link's station is expected to add, against that of the coarsest rounding.
+    pub fn variance(self, mbit: f32) -> f32 {
+        let share = COARSE_BITS / self.bits(mbit);
+        share * share * share
     }
 }
 
@@ -73,7 +76,7 @@ impl Widths {
     pub fn nominal(settings: &Settings, roster: &Roster) -> Widths {
         let (values, stations) = (settings.layout.mean_len() as f32, roster.size() as f32);
         let finer = settings.quant_step.map_or(1.0, |step| COARSE_QUANT_STEP / step);
-        let (_, update) = Rounding::new(settings, roster).on_link(f32::INFINITY);
+        let update = Rounding::new(settings, roster).bits(f32::INFINITY);
         let (sum, outward) = match settings.is_coarse() {
             true => (update + bits_for(stations * finer * finer), COARSE_BITS),
             false => (NOMINAL_BITS, NOMINAL_BITS),
@@ -100,7 +103,7 @@ impl Widths {
     pub fn of_branch(&self, branch: usize, stations: usize, mbit: f32) -> f32 {
         match self.rounding {
             // Gradients that agree widen the whole sum, and leave each origin's update as it is.
-            Some(rounding) if branch <= 1 => self.sum.min(self.values * rounding.on_link(mbit).1),
+            Some(rounding) if branch <= 1 => self.sum.min(self.values * rounding.bits(mbit)),
             _ => self.of_share(stations as f32 / branch.max(1) as f32),
         }
     }

@@ -109,6 +109,9 @@ pub struct Settings {
     /// On the coarse stream, a station whose link has the room rounds this many times more finely: 1, 2, 4 or 8.
     /// Unless there is a `quant_step`, the founding chooses it.
     pub refinement: u32,
+    /// The link that has room for the coarsest rounding alone, if that is slower than any station's. The
+    /// founding sets it when something else is expected to hold the rounds back.
+    pub coarsest_mbit: Option<f32>,
     /// The length of a round.
     pub round_ms: Option<u32>,
     /// The size of the council.
@@ -179,6 +182,7 @@ impl Settings {
             refuse_after: None,
             quant_step: None,
             refinement: 1,
+            coarsest_mbit: None,
             round_ms: None,
             council_size: None,
             min_diameter: 0,

@@ -5,29 +5,34 @@
 
 use std::collections::BTreeSet;
 
-use crate::config::{MOST_REFINED_BITS, REFINED_BITS};
+use crate::config::{COARSE_BITS, MOST_REFINED_BITS, REFINED_BITS, REFINED_SHARE};
 use crate::council::seats;
 use crate::sealing::widths::{Rounding, Widths};
 use crate::{Digest, Genesis, Plan, Roster, Settings, Sponsors, StationId};
 
-/// How much more finely fast links should round. That widens the sums, which may lengthen a sweep. A quarter
-/// of the rounding's variance is worth a sweep that is a quarter longer.
-pub(super) fn refinement(settings: &Settings, roster: &Roster, council: &[StationId]) -> u32 {
-    let with = |refinement| Settings { refinement, ..settings.clone() };
-    let is_narrow = |&refinement: &u32| {
-        let Widths { values, sum, .. } = Widths::nominal(&with(refinement), roster);
-        sum <= MOST_REFINED_BITS * values
-    };
-    let cost = |&refinement: &u32| {
-        let settings = &with(refinement);
-        let rounding = Rounding::new(settings, roster);
-        let finer = roster.iter().map(|(_, station)| rounding.on_link(station.link_mbit).0);
-        let variance: f32 = finer.map(|finer| 1.0 / (finer * finer) as f32).sum();
+/// The `settings` with which each station rounds as finely as is worthwhile. Finer rounding widens the sums,
+/// which may lengthen a sweep. A quarter of its variance is worth a sweep that is a quarter longer.
+pub(super) fn refined(settings: Settings, roster: &Roster, council: &[StationId]) -> Settings {
+    let sweep = |settings: &Settings| {
         let plan = Plan::new(settings, roster, council, &BTreeSet::new());
-        (plan.forecast(settings, roster).sweep as f32 * variance.sqrt().cbrt()) as u64
+        plan.forecast(settings, roster).sweep as f32
     };
-    let finer = REFINED_BITS.map(|(finer, _)| finer).into_iter().filter(is_narrow);
-    [1].into_iter().chain(finer).min_by_key(cost).unwrap_or(1)
+    let cost = |settings: &Settings| {
+        let rounding = Rounding::new(settings, roster);
+        let variance: f32 = roster.iter().map(|(_, one)| rounding.variance(one.link_mbit)).sum();
+        (sweep(settings) * variance.sqrt().cbrt()) as u64
+    };
+    let mut choices = vec![settings.clone()];
+    for (refinement, _) in REFINED_BITS {
+        let finer = Settings { refinement, ..settings.clone() };
+        let Widths { values, sum, .. } = Widths::nominal(&finer, roster);
+        if sum <= MOST_REFINED_BITS * values {
+            let bits = COARSE_BITS * settings.layout.parameters as f32;
+            let coarsest_mbit = Some(bits / (REFINED_SHARE * sweep(&finer)));
+            choices.extend([finer.clone(), Settings { coarsest_mbit, ..finer }]);
+        }
+    }
+    choices.into_iter().min_by_key(cost).unwrap_or(settings)
 }
 
 impl Genesis {
@@ -42,7 +47,7 @@ impl Genesis {
     ) -> Genesis {
         let council = seats::founders(&settings, &roster, &present);
         if settings.is_coarse() && settings.quant_step.is_none() && settings.lockstep.is_none() {
-            settings.refinement = refinement(&settings, &roster, &council);
+            settings = refined(settings, &roster, &council);
         }
         let plan = Plan::new(&settings, &roster, &council, &BTreeSet::new());
         let leaves = roster.iter().map(|(id, _)| id).filter(|id| !roster.is_trusted(*id));

@@ -6,6 +6,8 @@ use rand::{Rng, SeedableRng, rngs::SmallRng};
 use relaywood_optim::Rate;
 
 use super::*;
+use crate::sealing::widths::Rounding;
+use crate::tree::founding::refined;
 use crate::{Layout, PublicKey, SECOND, Station, Trust};
 
 /// All that a plan is made from.
@@ -265,12 +267,17 @@ fn one_link_that_is_far_slower_than_the_rest_does_not_set_the_pace_of_the_coarse
 
 #[test]
 fn a_run_is_founded_to_round_as_finely_as_its_links_have_room_for() {
-    let refinement = |stations, links: fn(f32) -> f32| {
+    // The refinement, and the tenths of a bit that the slowest has room for.
+    let founded = |stations, links: fn(f32) -> f32| {
         let Cluster { settings, mut roster, .. } = Cluster::field(stations, 1);
         roster.0.iter_mut().for_each(|station| station.link_mbit = links(station.link_mbit));
         let council = seats::founders(&settings, &roster, &|_| true);
-        crate::tree::founding::refinement(&settings, &roster, &council)
+        let settings = refined(settings, &roster, &council);
+        let slowest = roster.link_mbit(roster.by_link()[stations as usize - 1]);
+        (settings.refinement, (10.0 * Rounding::new(&settings, &roster).room(slowest)).round())
     };
-    assert_eq!([32, 200, 640].map(|stations| refinement(stations, |mbit| mbit)), [4, 4, 2]);
-    assert_eq!(refinement(32, |_| 20.0), 1, "nobody has room");
+    assert_eq!(founded(32, |mbit| mbit), (4, 6.0));
+    assert_eq!(founded(640, |mbit| mbit), (2, 6.0), "finer would make the sum too wide");
+    let (refinement, room) = founded(32, |mbit| 10.0 * mbit);
+    assert!(refinement == 8 && room > 22.0, "the leader's processor leaves every link room");
 }

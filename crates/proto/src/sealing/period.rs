@@ -92,7 +92,9 @@ fn for_learning(settings: &Settings, Needs { survey, reach, .. }: Needs) -> Micr
     let limit = settings.staleness_bound.or(settings.refuse_after).filter(|bound| *bound > 2);
     let for_limit_s = limit.map_or(0.0, |bound| {
         let spare = (bound / 2).min(3);
-        1.25 * (survey.step_s(0.98) + latency_s(0.9)) / (bound - spare) as f32 / fragments
+        // Stations that are catching up after an outage must not slow the rest.
+        let far_s = latency_s(0.9).min(4.0 * latency_s(0.5) + 1.0);
+        1.25 * (survey.step_s(0.98) + far_s) / (bound - spare) as f32 / fragments
     });
     micros(for_steps_s.max(for_window_s).max(for_limit_s))
 }
@@ -186,6 +188,12 @@ mod tests {
             assert_eq!(round_ms(&latencies_s, |_, _| {}).0, 100, "with {others} others");
             assert_eq!(round_ms(&latencies_s, |run, _| run.staleness_bound = Some(8)).0, 100);
         }
+    }
+
+    #[test]
+    fn nor_do_those_of_a_region_that_is_catching_up() {
+        let latencies_s = [vec![0.1; 44], vec![45.0; 20]].concat();
+        assert_eq!(round_ms(&latencies_s, |run, _| run.staleness_bound = Some(24)).0, 100);
     }
 
     #[test]

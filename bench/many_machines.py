@@ -124,7 +124,7 @@ class Report:
 
     def table(self, title: str, start_s: float, end_s: float) -> None:
         """What each machine that had no fault in this time did."""
-        if (sweeps := self.sweeps(start_s, end_s)) == 0:
+        if (sweeps := self.sweeps(start_s, end_s)) <= 0:
             return
         print(f"\n{title}: {sweeps:.1f} sweeps of {(end_s - start_s) / sweeps:.1f} s")
         print(

@@ -9,7 +9,8 @@ The old benchmark made the sums as wide as 640 stations' by a fine quantisation 
 among 24, and on the coarse stream a 20 Mbit leaf's own update would then set the pace. In the field it takes 0.8 bits.
 
 So a machine on 200 Mbit or more has gradients as loud as the sum of 57 stations' rounded updates, and the others stand for
-themselves. The sums then took 5.39 bits, and a slow leaf's updates 0.75. Giving all machines the same gradient would have done for the whole sum, but
+themselves. The sums then took 5.39 bits, and a slow leaf's updates 0.75.
+Since [rounding has followed the links](thin-links.md#rounding-by-the-link), it is 69 stations, 5.7 bits and 0.5. Giving all machines the same gradient would have done for the whole sum, but
 a branch of six would have been only as wide as 36 stations make it, and not 160.
 
 ## Each run found the next limit
@@ -24,7 +25,10 @@ a branch of six would have been only as wide as 36 stations make it, and not 160
 | those fragments spread out, and a lattice of seven steps | 35 to 38 s, once 56 | rounds fell to 63 ms, and the council went through seven terms in 15 s |
 | rounds that follow the leader's processor | 36 to 74 s | 17 leaders in four minutes |
 | timeouts for four rounds' work | 32 to 73 s | fewer elections, but the leader still fell silent for over two seconds |
-| one overdue round at a time | see [the figures](../docs/large-models.md) | the leader's processor |
+| one overdue round at a time | about 33 s, and 46 on slower machines | the leader's processor, we thought. [It was three other things](#the-leader-was-not-doing-arithmetic) |
+| freed memory kept, and waits for a processor not counted against links | 38 to 42 s | the heap's trimming stalled the leader, and each stall lengthened rounds for seconds |
+| trimming only after growth, and overload only if it lasts | 26.6 s | the 20 Mbit link |
+| half a bit on the slowest links | 25.5 to 33 s | the leader's processor |
 
 **The leaf's price** looked like an artefact of the benchmark, and is not. Gradients that agree within a region widen the sum to 7 bits and
 leave each update as it is, so the field would have had sweeps 2.5 times too long.
@@ -38,6 +42,29 @@ then be 8 wide, and narrow blocks cost learning.
 wait. And the leader sealed all overdue rounds in one go. So a leader that was a little late could seal sixteen rounds without reading
 anything. The rounds went without their sums, the members heard nothing, and the next sweep's offers were twice as wide. Longer timeouts alone
 did not cure that. They were kept, because a member also works through a burst of entries at once. We did not try the last step without them.
+
+## The leader was not doing arithmetic
+
+We meant to move the optimiser's step off the node's thread, and to pipeline it. A profile on the leader's own machine came first, and made that unnecessary for 30 s.
+
+- **Half of its time was in the kernel.** A round makes and drops some hundred megabytes, and glibc handed them back at once. With `mallopt`, page faults fell
+  from 37% of a core to under 4%. Trimming every 5 s then brought stalls of half a second, so the heap is now trimmed only once it has grown.
+- **Links were blamed for processors.** A seal carried the time at which the sender's turn began, which was up to 40 ms before it left. So 20 Mbit links seemed
+  to need 55 to 70 ms for a change that takes 47, and rounds were 90 ms long. A ping that waited behind one change counted three times over, too.
+- **One stall made rounds long for seconds.** It sent a burst down every link, a third of the stations reported overload, and rounds went to 200 or 300 ms.
+
+A round then took 43 to 55 ms, of which the step is 22. Coding the vectors beside the other work gave about 3. Taking the step once, and not twice, would save processor
+time but little waiting, since the two run side by side. For 15 s the pipeline is needed after all, or members that share the fragments between them. Late in a run, an eighth
+of the node's thread was in `malloc`, searching a fragmented heap. We left that.
+
+## A council that came apart
+
+In one run, stations stalled for up to five seconds in the first sweep. We think that their hosts were slow to back fresh memory. The leader's entries were late, so it took
+its link to be slow and resigned. The next leader *spared* it, as a member with a slow link. With no entries it lost its optimiser's state, and then its seat. Its successor had to fetch
+4 GB, which filled links and touched more memory, and the next leader was late too. That fed itself for as long as we watched.
+
+A large model's member is now spared only if entries really queue for it. The next run also stalled, and kept one leader throughout. But it had other regions too, so
+that shows little.
 
 ## A leaf's arithmetic
 

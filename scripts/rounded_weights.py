@@ -1,6 +1,6 @@
 """The coarse stream's weights in NumPy, bit for bit as the leader rounds them.
 
-docs/large-models.md explains them. A strip's spacing is zero until it first moves.
+docs/coarse-stream.md explains them. A strip's spacing is zero until it first moves.
 """
 
 import numpy as np
@@ -9,7 +9,7 @@ f32 = np.float32
 
 
 def next_spacing(old, step, largest, share):
-    """Seven times the step's mean size, or a fine one to pay out the remainder once steps stop."""
+    """Fourteen times the step's mean size, or a fine one to pay out the remainder once steps stop."""
     if step > 0:
         wanted = max(14 * step, old / 2)
     else:

@@ -36,7 +36,7 @@ def found_locally(
     It trains for `planned_s` seconds, or until its slow stations have taken `planned_steps` steps,
     whichever comes first.
 
-    `stream` says what travels outward: whole sums, or changes of about a bit a parameter. By default
+    `stream` says what travels outward: whole sums, or changes of half a bit a parameter. By default
     that follows from the model's size.
     """
     plan = _local.Plan(stations, planned_s, planned_steps, stream)

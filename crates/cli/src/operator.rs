@@ -147,7 +147,7 @@ pub struct Found {
     /// The seats on the council [default: up to 7, by the roster's size]
     #[arg(long)]
     council_size: Option<u32>,
-    /// What travels outward: `full` sums, or `coarse` changes of about a bit a parameter
+    /// What travels outward: `full` sums, or `coarse` changes of half a bit a parameter
     /// [default: coarse if the links or the model's size would make a sweep long]
     #[arg(long)]
     stream: Option<Stream>,

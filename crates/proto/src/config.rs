@@ -89,7 +89,7 @@ pub(crate) const PAYOUT_SWEEPS: u32 = 3;
 pub(crate) const SAVED_PER_US: usize = 4;
 /// The least memory given to recent seals. A large model gets a byte for each parameter.
 pub(crate) const RECENT_BYTES: usize = 4 << 20;
-/// On the coarse stream, a relay or a fallback gets this many, which hold about thirty sweeps.
+/// On the coarse stream, a relay or a fallback gets this many, which hold about 45 sweeps.
 pub(crate) const RECENT_CHANGE_BYTES_PER_VALUE: usize = 3;
 /// A fragment's snapshot is as long as about twenty of its sums, so a long replay is the slow way back.
 pub(crate) const RECENT_SWEEPS: usize = 64;

@@ -22,8 +22,6 @@ use crate::{Params, Step, spread};
 pub const COARSE_QUANT_STEP: f32 = 8.0;
 /// The spacing, against a step's mean size. One weight in 14 then moves, which takes 0.45 bits each.
 const STEPS_PER_SPACING: f32 = 14.0;
-/// Most of a change is rounding, which the next will not repeat. The look-ahead carries on this share of it.
-const FORECAST_SHARE: f32 = 0.25;
 /// A new spacing costs most of a bit more, once. So the old one is kept until it is this far off.
 const SPACING_SLACK: f32 = 1.5;
 /// A strip that has stopped is paid its remainder, down to this share of its largest weight.
@@ -162,9 +160,9 @@ impl Params {
     }
 
     /// These rounded weights after a change that stands for so many `steps`, if it is well formed.
-    /// The look-ahead carries on a share of their mean.
+    /// The look-ahead carries on their mean.
     pub fn changed(&self, change: &[i32], steps: u64) -> Option<Params> {
-        let (mut after, each) = (self.moved(change)?, FORECAST_SHARE / steps.max(1) as f32);
+        let (mut after, each) = (self.moved(change)?, (steps.max(1) as f32).recip());
         let moves = spread::make(self.iterate.len(), |at, moves| {
             let pairs = self.iterate[at.clone()].iter().zip(&after.iterate[at]);
             moves

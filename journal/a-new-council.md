@@ -49,6 +49,9 @@ A founder also fetches first and asks afterwards, and an answer cannot outlive i
 | Any station that asks should hold the others back | Two without a model took turns for ever, and the one that had it never asked (upheaval 5001942) |
 | A leader that seals has nothing to look for | A council of one sealed on by itself after the healing, since nobody dialled it (ending 6000354). It now asks whenever nothing becomes stable |
 | Promises to a founder that gave up do no harm | They take those stations out of every later count, and one death then stopped the run (seed 96). The leader now gives way early |
+| Answers stay true for the length of an attempt | A founder mixed a new claim with an old log, and replaced a council that had just elected a leader (5003004197). Answers now expire, and the case must hold for a second |
+| A seat without a vote can stand as a witness outside the council | Just after a takeover there is one voter. It and two such seats went back to old disks, and lost a stable seal (ending 8000849). This was the only seed that did. Every seat is now inside |
+| An orphan soon finds any relay | It tried its neighbours on the roster. On 640 machines those were all partly trusted, and a few leaves had no parent for a minute |
 | Most empty disks may start the run again | They did, while the only stations that had it were paused. With no seal at all, every station must answer |
 
 Seeds shift with the code, so these no longer show it.
@@ -60,4 +63,18 @@ Stations take metadata only from one that has provably had a seat. A founder may
 
 ## Figures
 
-FIGURES
+One seed each, in the lab, at 03c27f0. Every run passed all ten checks, with nothing lost or doubled and identical models.
+
+| run | stations | no seals for | seals abandoned | accuracy (baseline) |
+| --- | --- | --- | --- | --- |
+| `council-gone.toml` | 128 | 9.0 s | not counted | 80.4 (76.1) |
+| `council-cut-off.toml` | 64 | 10.0 s | not counted | 80.2 (75.9) |
+| `council-wiped.toml` | 64 | 9.9 s | not counted | 79.7 (75.9) |
+| five members and 21 others cut off for 40 s | 64 | 9.0 s | 39 | 79.8 (75.9) |
+| the same, on the coarse stream | 64 | 9.0 s | 40 | 80.0 (75.9) |
+
+With 640 simulated stations, sealing resumed 10.7 s after four members died, and 10.9 s after all seven did. The second of waiting for
+fresh answers came later. It runs alongside the wait for silent stations, and so adds to these only if everyone answers.
+
+The code did not shrink. `council/` has about 4,060 lines where it had 5,440, but only because 2,000 that are about the contents of a seal, or about who counts, moved out. The takeover
+is some 600 lines more than the special cases that it replaced.

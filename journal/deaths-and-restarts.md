@@ -1,5 +1,7 @@
 # A death, and then a restart
 
+The bare majority that is chosen here has since given way to [a new council](a-new-council.md).
+
 ## The problem
 
 One member of a council of three died for good, and another was restarted on its own intact disk. Nothing was ever sealed

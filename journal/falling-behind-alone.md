@@ -32,6 +32,29 @@ Longer rounds had also hidden three faults:
 - Its seals queued behind snapshots: a median delivery of 15 s, and 171 s at worst. They now overtake, and the child checks the snapshot against
   the marks that they replaced. In the simulator, on a link that takes 4 s for a snapshot, it stays within 2 rounds. A snapshot that would arrive stale is not sent at all.
 
+## The first seconds
+
+That was the steady state. A trace of every message to and from one relay showed that the first ten seconds were far worse, for reasons that had little to do with its speed.
+
+| what we saw | remedy |
+| --- | --- |
+| Eight sums had queued before it had timed enough of them to say that it was slow, and eight more at each new parent | Seals overtake whatever waits, and those that are in the queue are sent again. Where links have room, the parent does not wait to be told |
+| It sat on the council, and entries took half of its link for 12 s after the leader had stopped sending them | The leader hangs up on the queue, and spares a member as soon as it says that it is congested |
+| It offered nothing for 2 s, because the horizon had not moved to allow for it | On a slow link, a jump in latency is reported at once |
+| Heartbeats queued too, so seals seemed quick beside them, and it took itself for well again | Seals are not timed while pings queue |
+| It blamed its parent for silence, and then went back to it | A slow station is more patient, and does not move for a better place |
+| Its offers stood three deep and all missed, for 25 s. The grace for a late update had bypassed the rule against that | One rule for every offer |
+
+With 48 real stations, the middle relay's link was slowed for 30 s of 50. These are single runs of one seed, and they vary by a factor of two:
+
+| delivery p99 (in faults), in seconds | 0.5 Mbit | 0.25 Mbit | 0.1 Mbit |
+| --- | --- | --- | --- |
+| before | 2.6 (3.8) | 5.9 (6.4) | 14.6 (14.1) |
+| with the first remedy alone | 1.4 (3.7) | 11.0 (11.0) | 16.4 (20.4) |
+| with all | 0.6 (1.2) | 2.6 (4.4) | 5.9 (9.2) |
+
+We had expected the first remedy to be enough. But the slowest deliveries were of the station's own updates, and not of the others' to it.
+
 ## When every link is slow
 
 Then rounds must lengthen, and the old rule had done that well. With 16 stations all cut to 0.5 Mbit, we counted the seeds in which no update waited over 25 s.

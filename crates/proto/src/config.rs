@@ -39,10 +39,12 @@ pub(crate) const PROMPT_UPDATES: usize = 2048;
 
 /// A link with this many bulk messages waiting gets no more until some have left.
 pub(crate) const MAX_BACKLOG: u32 = 8;
+/// With this many waiting, on a link that should have room to spare, the seals go ahead of their sums.
+pub(crate) const JAMMED_BACKLOG: u32 = 5;
 /// After a snapshot, a link that cannot keep up is left to the seals for up to this many sweeps, in which
 /// its station's updates get their verdicts.
 pub(crate) const SWEEPS_BETWEEN_SNAPSHOTS: Micros = 16;
-/// The most seals that overtake one snapshot.
+/// The most seals that overtake one vector or snapshot.
 pub(crate) const MAX_OVERTAKING: u32 = 256;
 /// A snapshot is about as long as this many of a round's vectors.
 pub(crate) const VECTORS_PER_SNAPSHOT: Micros = 24;

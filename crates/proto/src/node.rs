@@ -474,7 +474,7 @@ impl Node {
 
     fn on_ping(&mut self, peer: StationId, ping: Ping) {
         let (chain, echo) = (self.follower.chain(), ping.sent_at);
-        let rows = self.relay.handle_ping(&mut self.cx, chain, peer, ping, self.origin.wait());
+        let rows = self.relay.handle_ping(&mut self.cx, chain, peer, ping, self.origin.wait(false));
         if let Some(rows) = rows {
             rows.into_iter().for_each(|row| self.table.keep(self.cx.now, row));
             self.guard.note_child(&self.cx, chain, peer);
@@ -586,7 +586,7 @@ impl Node {
     fn advance_tree(&mut self) {
         let place = self.place();
         let Node { cx, follower, relay, consensus, tree, .. } = self;
-        let load = relay.review_load(cx, place);
+        let load = relay.review_load(cx, follower, place);
         tree.review_link(cx, place, load, consensus.seat());
         if !tree.is_serving(cx, follower) {
             relay.release_children(cx);

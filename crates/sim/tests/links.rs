@@ -84,6 +84,29 @@ fn a_station_on_a_slow_link_hears_the_seals_on_time() {
     }
 }
 
+/// Sums and entries queue for it before anyone knows that it is slow, and the seals must not wait behind those.
+#[test]
+fn a_member_hears_the_seals_on_time_from_the_moment_that_its_link_slows() {
+    for seed in 0..3 {
+        let calm_at = 25 * SECOND;
+        let mut scenario = Scenario { seed, calm_at, as_bytes: false, ..Scenario::quiet(8, 1) };
+        scenario.set_model(8000, 1);
+        scenario.settings.council_size = Some(5);
+        scenario.machines.iter_mut().for_each(|machine| machine.step = 90 * MS);
+        let mut world = World::new(scenario);
+        world.run_until(FAULT_AT - MS).unwrap();
+        let victim = world.resolve(&Target::Follower)[0];
+        let (target, harm) = (Target::Stations(vec![victim]), Harm::SlowLink(0.2));
+        world.inject(Fault { at: FAULT_AT, span: calm_at - FAULT_AT, target, harm }).unwrap();
+        for at in (FAULT_AT..calm_at).step_by(SECOND as usize / 2) {
+            world.run_until(at).unwrap();
+            let behind = world.record().round().since(status(&world, victim).round);
+            assert!(behind <= 15, "seed {seed}: {behind} rounds behind at {at}");
+        }
+        world.run().unwrap();
+    }
+}
+
 #[test]
 fn a_slow_disk_is_named_and_lengthens_no_round() {
     let (mut world, victim) = during(1, Target::Relay, Harm::SlowSync(3 * SECOND));

@@ -77,7 +77,8 @@ impl Council {
 
     /// Whether to hold back entries from a member. One that gets its seals along the tree may have a
     /// link too slow to bring them twice, and is left out for as long as entries commit without it.
-    pub(super) fn spares(&self, member: StationId) -> bool {
+    /// Whether the leader sends this member no entries for now, because its link is slow.
+    pub fn spares(&self, member: StationId) -> bool {
         self.office.as_ref().is_some_and(|office| office.spared.contains_key(&member))
     }
 

@@ -55,9 +55,10 @@ impl Latency {
         so_far.max(self.logging_times.lately().unwrap_or(0))
     }
 
-    /// From a round's close to its seal's arrival.
-    pub fn wait(&self) -> Micros {
-        self.latency_gauge.get().unwrap_or(0)
+    /// From a round's close to its seal's arrival. On a link that `is_slow`, a jump is believed at once.
+    pub fn wait(&self, is_slow: bool) -> Micros {
+        let latest = if is_slow { self.latency_gauge.latest } else { 0 };
+        self.latency_gauge.get().unwrap_or(0).max(latest)
     }
 
     /// Both together, or zero until a seal has come.

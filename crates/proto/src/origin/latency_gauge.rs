@@ -12,6 +12,8 @@ pub(crate) struct LatencyGauge {
     latencies: Recent,
     /// When a jump was first seen, or last seen to have shrunk, and by how many rounds we trailed then.
     jump: Option<(Micros, u64)>,
+    /// The last seal's latency, whether or not it is believed.
+    pub latest: Micros,
 }
 
 impl LatencyGauge {
@@ -22,6 +24,7 @@ impl LatencyGauge {
         if span < 0 {
             return;
         }
+        self.latest = span;
         if self.get().is_some_and(|usual| span > 2 * usual + LATENCY_JUMP) {
             let (since, trailed) = *self.jump.get_or_insert((now, trailing));
             if trailing + 1 < trailed {

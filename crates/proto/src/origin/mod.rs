@@ -133,8 +133,8 @@ impl Origin {
     }
 
     /// From a round's close to its seal's arrival. A slow disk lengthens the commit latency, but not this.
-    pub fn wait(&self) -> Micros {
-        self.latency.wait()
+    pub fn wait(&self, has_slow_link: bool) -> Micros {
+        self.latency.wait(has_slow_link)
     }
 
     /// Whether the trainer would have stepped by now, if there were one.

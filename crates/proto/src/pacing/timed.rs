@@ -64,19 +64,22 @@ impl Policy for Timed {
         if let Some((round, at)) = self.flush.ring(cx, schedule, origin.lead() + spare) {
             due.extend(origin.flush(cx, follower, place, round, at).map(Due::Flush));
         }
-        if origin.waiting() == 0 && relay.is_childless() {
+        let round = if origin.waiting() == 0 && relay.is_childless() {
             // With nothing to send, the close is not worth waking for.
             self.close.rang_at = cx.now - schedule.shortest() / 2;
+            None
         } else if let Some((round, _)) = self.close.ring(cx, schedule, 0) {
             self.closed_at = cx.now;
-            // An offer that queued would miss its round. The updates wait, and then share one vector.
-            let queued = place.parent().map_or(0, |parent| cx.effects.backlog(Link::Out(parent)));
-            due.extend((queued < 2 || !relay.is_childless()).then_some(Due::Offer(round)));
-        } else if let Some(round) = self.just_closed(cx.now, schedule, chain) {
-            due.push(Due::Offer(round));
-        } else if cx.settings().relaying == Relaying::Prompt {
-            due.push(Due::Offer(schedule.first_open(cx.now)));
-        }
+            Some(round)
+        } else {
+            let is_prompt = cx.settings().relaying == Relaying::Prompt;
+            let open = is_prompt.then(|| schedule.first_open(cx.now));
+            self.just_closed(cx.now, schedule, chain).or(open)
+        };
+        // An offer that queued would miss its round. The updates wait, and then share one vector.
+        let queued = place.parent().map_or(0, |parent| cx.effects.backlog(Link::Out(parent)));
+        let has_room = queued < if chain.layout().is_split() { 2 } else { 1 };
+        due.extend(round.filter(|_| has_room || !relay.is_childless()).map(Due::Offer));
         due
     }
 

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use crate::config::{
-    MAX_BACKLOG, MAX_OVERTAKING, NOMINAL_BITS, SWEEPS_BETWEEN_SNAPSHOTS, VECTORS_PER_SNAPSHOT,
+    JAMMED_BACKLOG, MAX_BACKLOG, MAX_OVERTAKING, NOMINAL_BITS, SWEEPS_BETWEEN_SNAPSHOTS,
+    VECTORS_PER_SNAPSHOT,
 };
 use crate::io::effects::Effects;
 use crate::relay::sums::Open;
@@ -65,8 +66,10 @@ pub(crate) struct Child {
     is_spared: bool,
     /// When the snapshot that is on its way was sent.
     snapshot_at: Option<Micros>,
-    /// How many more seals may overtake that snapshot. None may once anything else is in their way.
+    /// How many more seals may overtake what waits for its link. None may pass metadata or a merged change.
     may_overtake: u32,
+    /// How many seals have been put on the bulk lane since one last overtook.
+    in_bulk: u32,
     /// No snapshot goes before this.
     rests_until: Micros,
 }
@@ -152,6 +155,7 @@ impl Child {
             is_spared: false,
             snapshot_at: None,
             may_overtake: 0,
+            in_bulk: 0,
             rests_until: Micros::MIN,
         }
     }
@@ -209,7 +213,6 @@ impl Child {
         if !idle || self.next != chain.round() + 1 {
             return None;
         }
-        self.may_overtake = 0;
         // A slow link gets a rest between snapshots.
         let sweep = || Some(Micros::from(chain.head()?.period_us) * Micros::from(layout.fragments));
         if let Some(sent_at) = self.snapshot_at.take().filter(|_| self.report.slow_link.is_some()) {
@@ -223,6 +226,7 @@ impl Child {
             && let Some(missed) = replica.recall_since(fragment, since)
         {
             let change = effects.require(replica.merge(fragment, &missed))?;
+            self.may_overtake = 0;
             return Some(Message::Merged { edge, sent_at: now, fragment, since, change });
         }
         let next = have.map(|have| layout.next_round(fragment, have));
@@ -245,8 +249,7 @@ impl Child {
                 return Some(Message::Sealed { edge, sent_at: now, seal, remainder });
             }
             // A seal that overtakes leaves its fragment behind, and another one may be current.
-            let is_worth_it = self.report.slow_link.is_some() || !layout.is_split();
-            self.may_overtake = if is_worth_it { MAX_OVERTAKING } else { 0 };
+            self.is_spared |= self.report.slow_link.is_some() || !layout.is_split();
             let tensors =
                 effects.require(replica.current(chain, fragment)?.tensors(layout, fragment))?;
             return Some(Message::Snapshot { edge, fragment, tensors });
@@ -258,6 +261,31 @@ impl Child {
         Some(Message::Sealed { edge, sent_at: now, seal: sealed.seal.clone(), remainder })
     }
 
+    fn overtakes(&self) -> bool {
+        self.is_spared && self.may_overtake > 0
+    }
+
+    /// Whether another seal may be sent, with `backlog` messages waiting.
+    fn has_room(&self, backlog: u32) -> bool {
+        backlog < MAX_BACKLOG || self.overtakes() && self.in_bulk == 0
+    }
+
+    /// Decides whether the seals go ahead of their sums. If so, those that wait are sent again first.
+    fn review_lane(&mut self, backlog: u32, is_spared: bool, replica: &Replica) {
+        self.in_bulk = self.in_bulk.min(backlog);
+        if backlog == 0 {
+            self.may_overtake = MAX_OVERTAKING;
+        }
+        self.is_spared = is_spared;
+        if self.overtakes() && self.in_bulk > 0 {
+            let first = Round(self.next.0.saturating_sub(self.in_bulk.into()).max(1));
+            match replica.recall(first) {
+                Some(_) => (self.next, self.in_bulk) = (first, 0),
+                None => self.may_overtake = 0,
+            }
+        }
+    }
+
     fn next_seal(
         &mut self,
         now: Micros,
@@ -267,13 +295,12 @@ impl Child {
     ) -> Message {
         let of_no_use = self.behind.contains_key(&chain.layout().fragment_of(self.next));
         self.next = self.next + 1;
-        let remainder = if self.may_overtake > 0 {
+        let remainder = if self.overtakes() {
             self.may_overtake -= 1;
             Remainder::Overtaking
-        } else if of_no_use || self.is_spared {
-            Remainder::Withheld
         } else {
-            remainder()
+            self.in_bulk += 1;
+            if of_no_use || self.is_spared { Remainder::Withheld } else { remainder() }
         };
         // It will take nothing from Raft until it has that fragment, and its request may be long on the way.
         if matches!(remainder, Remainder::Withheld | Remainder::Overtaking) {
@@ -323,7 +350,12 @@ impl Children {
 
     /// Looks at the children's links. Gives how many children have caught up, and whether sums wait for
     /// most of those at once. The slow link is then ours, and not theirs.
-    pub fn note_backlogs(&mut self, now: Micros, effects: &Effects) -> (usize, bool) {
+    pub fn note_backlogs(
+        &mut self,
+        now: Micros,
+        (layout, replica): (&Layout, &Replica),
+        effects: &Effects,
+    ) -> (usize, bool) {
         let (mut waiting, mut children) = (0, 0);
         for (id, guest) in &mut self.guests {
             let Some(child) = guest.child.as_mut().filter(|child| child.in_step) else { continue };
@@ -338,12 +370,15 @@ impl Children {
         }
         let is_choked = waiting >= 2 && 2 * waiting > children;
         for (id, child) in self.iter_mut() {
-            if effects.backlog(Link::In(id)) != 1 {
-                child.may_overtake = 0;
-            }
-            let is_busy = effects.backlog(Link::In(id)) > 0 || child.queued_at.is_some();
-            child.is_spared =
-                child.report.slow_link.is_some() && is_busy && !is_choked && !child.has_entries;
+            let backlog = effects.backlog(Link::In(id));
+            let is_slow = child.report.slow_link.is_some()
+                && (backlog > 0 || child.queued_at.is_some())
+                // Where links have room, there is no need to wait for the child to measure its own.
+                || !layout.is_split() && child.in_step && backlog >= JAMMED_BACKLOG;
+            // Whatever the seals have overtaken, they go on overtaking.
+            let is_passing = child.is_spared && backlog > 0;
+            let is_spared = is_passing || is_slow && !is_choked && !child.has_entries;
+            child.review_lane(backlog, is_spared, replica);
         }
         (children, is_choked)
     }
@@ -382,7 +417,7 @@ impl Children {
             child.by_raft = child.has_entries && !child.is_needy(now);
             if child.by_raft {
                 child.next = round + 1;
-            } else if effects.backlog(Link::In(id)) < MAX_BACKLOG {
+            } else if child.has_room(effects.backlog(Link::In(id))) {
                 let tallied = open.filter(|_| round > child.untallied_through);
                 let remainder = || match tallied.and_then(|open| open.remainder(id, sum)) {
                     Some((inward, rest)) => Remainder::Beyond { inward, rest: rest.pack() },
@@ -419,7 +454,7 @@ impl Children {
         let lacking = |child: &Child| child.next <= chain.round() || !child.behind.is_empty();
         for (id, child) in self.iter_mut().filter(|(_, child)| lacking(child)) {
             let link = Link::In(id);
-            while effects.backlog(link) < MAX_BACKLOG && lacking(child) {
+            while child.has_room(effects.backlog(link)) && lacking(child) {
                 let idle = effects.backlog(link) == 0;
                 let Some(message) = child.catch_up(now, chain, replica, effects, idle) else {
                     break;

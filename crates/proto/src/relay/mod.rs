@@ -374,8 +374,9 @@ impl Relay {
     }
 
     /// Looks at what waits for each link.
-    pub fn review_load(&mut self, cx: &Context, place: Place) -> Load {
-        let (children, is_choked) = self.children.note_backlogs(cx.now, &cx.effects);
+    pub fn review_load(&mut self, cx: &Context, follower: &Follower, place: Place) -> Load {
+        let held = (follower.chain().layout(), follower.replica());
+        let (children, is_choked) = self.children.note_backlogs(cx.now, held, &cx.effects);
         let waits = |link| (2..u32::MAX).contains(&cx.effects.backlog(link));
         let both_ways = place.parent().is_some_and(|parent| waits(Link::Out(parent)))
             && self.children().any(|child| waits(Link::In(child)));

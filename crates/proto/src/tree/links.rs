@@ -147,10 +147,15 @@ impl Links {
         }
     }
 
-    /// Starts afresh every connection on which bulk messages wait.
-    pub fn hang_up_backlogged(&mut self, now: Micros, effects: &mut Effects) {
+    /// Starts afresh each `chosen` connection on which bulk messages wait.
+    pub fn hang_up_backlogged(
+        &mut self,
+        now: Micros,
+        effects: &mut Effects,
+        chosen: impl Fn(StationId) -> bool,
+    ) {
         for (&id, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.state == State::Open) {
-            if effects.backlog(Link::Out(id)) > 1 {
+            if chosen(id) && effects.backlog(Link::Out(id)) > 1 {
                 effects.hang_up(Link::Out(id));
                 peer.close(now);
             }

@@ -146,7 +146,8 @@ impl Tree {
         if lender.is_some_and(|lender| self.is_below(lender)) {
             return Some(Move { to: None, reason: MoveReason::Released });
         }
-        let situation = Situation { chain, progress_at, period, whole, quiet };
+        let is_slow = self.congestion.is_slow() && !self.is_parent_slow();
+        let situation = Situation { chain, progress_at, period, whole, quiet, is_slow };
         self.uplink.review(cx.now, &situation, &mut self.links, &mut cx.effects)
     }
 
@@ -222,7 +223,7 @@ impl Tree {
         (self.is_root, self.rebalancer) = (leads, Rebalancer::default());
         if !leads {
             // Entries that still wait are of no use, and may be why we no longer lead.
-            self.links.hang_up_backlogged(cx.now, &mut cx.effects);
+            self.links.hang_up_backlogged(cx.now, &mut cx.effects, |_| true);
         }
     }
 
@@ -265,7 +266,7 @@ impl Tree {
     ) -> Report {
         let mut report = Report {
             deserted: self.uplink.deserted().map(|relay| (relay, cx.me)).into_iter().collect(),
-            longest_wait: origin.wait(),
+            longest_wait: origin.wait(self.congestion.is_slow()),
             // A relay needs its sums until it has let its children go.
             slow_link: (self.congestion.is_slow() && relay.is_childless())
                 .then(|| u32::try_from(self.congestion.gauge.seal_time()).unwrap_or(u32::MAX)),
@@ -327,7 +328,7 @@ impl Tree {
     /// Keeps in touch with the council, if this station has a seat on it, and says how its links are.
     pub fn watch_council(
         &mut self,
-        cx: &Context,
+        cx: &mut Context,
         chain: &Chain,
         consensus: &Consensus,
         place: Place,
@@ -369,12 +370,20 @@ impl Tree {
             );
             round_trips.extend(self.links.round_trip(peer));
         }
+        // Entries that wait for a spared member would only keep the seals off its link.
+        self.links.hang_up_backlogged(now, &mut cx.effects, |id| council.spares(id));
         round_trips.sort_unstable();
         let usual = round_trips.get(round_trips.len() * 2 / 3);
         let round_trip =
             usual.map_or(0, |trip| *trip.min(&(5 * SECOND))) + cx.settings().busy_time();
         let feeders =
             seats.iter().filter_map(|id| Some((*id, self.feeder(now, *id, &seats)?))).collect();
+        // Where links have room, a few members that the entries congest are spared them at once.
+        let is_congested =
+            |id: &StationId| self.links.answer(*id).is_some_and(|a| a.heartbeat.congested);
+        let congested: Vec<_> = seats.iter().copied().filter(is_congested).collect();
+        let are_few = 2 * congested.len() + 1 < seats.len() && !self.congestion.has_full_links;
+        let others_backing_off = if are_few { congested } else { others_backing_off };
         Some(Members { seats, feeders, round_trip, others_backing_off, backing_off })
     }
 
@@ -407,7 +416,10 @@ impl Tree {
         route: Route,
         sent_at: Option<Micros>,
     ) {
-        match sent_at.filter(|_| place.is_timed) {
+        // Seals are timed against heartbeats, so they seem quick while those queue too.
+        let queueing = place.parent().map_or(0, |parent| self.links.queueing(parent));
+        let is_in_doubt = self.congestion.is_slow() && queueing > place.period();
+        match sent_at.filter(|_| place.is_timed && !is_in_doubt) {
             Some(sent_at) => self.congestion.note_seal(cx.now, sent_at, route),
             None => self.congestion.gauge.note_other(cx.now),
         }

@@ -167,7 +167,7 @@ pub enum Remainder {
     /// Nothing, because the child has said that its copy of this fragment is behind, or that its link
     /// cannot keep up.
     Withheld,
-    /// Nothing, and the seal goes on the control lane, past a snapshot that is slow to cross the link.
+    /// Nothing, and the seal goes on the control lane, past sums or a snapshot that are slow to cross the link.
     Overtaking,
 }
 

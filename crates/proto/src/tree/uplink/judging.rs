@@ -3,7 +3,7 @@
 use super::choosing::{CandidateStatus, ParentStatus, Past};
 use super::{Candidate, Parent, Situation, Trouble, Uplink};
 use crate::config::CLEAR_LEAD;
-use crate::timers::{LEAF_STAYS, PING_INTERVAL, URGENT_SEARCH};
+use crate::timers::{LEAF_STAYS, MAX_PING_INTERVAL, PING_INTERVAL, URGENT_SEARCH};
 use crate::tree::links::{Answer, Links};
 use crate::{MS, Micros, MoveReason, SECOND};
 
@@ -17,8 +17,10 @@ impl Uplink {
         situation: &Situation,
         links: &Links,
     ) -> Option<ParentStatus> {
-        let doubts_own_link =
-            self.searched(now) < URGENT_SEARCH && self.after_silent_parent.is_waiting(now);
+        let doubts_own_link = match situation.is_slow {
+            true => self.searched(now) < MAX_PING_INTERVAL,
+            false => self.searched(now) < URGENT_SEARCH && self.after_silent_parent.is_waiting(now),
+        };
         let (failed, margin) = match trouble {
             Some(Trouble::Late) => return None,
             Some(Trouble::Silent) if doubts_own_link => return None,
@@ -101,7 +103,7 @@ impl Uplink {
     }
 
     /// Whether to leave a working parent for a better place in the plan. A partly trusted station has
-    /// only so many free moves, and saves them for trouble.
+    /// only so many free moves, and saves them for trouble. On a slow link each move costs seconds.
     fn may_return(&self, now: Micros, situation: &Situation) -> bool {
         let chain = situation.chain;
         let is_free = chain.metadata().sponsors.is_free(self.me, chain.round());
@@ -110,7 +112,8 @@ impl Uplink {
                 || chain.latest_round_params().is_none()
                 || chain.is_quarantined(parent.station)
         };
-        chain.roster().is_trusted(self.me) || self.parent.is_some_and(may_leave)
+        !situation.is_slow
+            && (chain.roster().is_trusted(self.me) || self.parent.is_some_and(may_leave))
     }
 
     /// How far ahead of us a fallback must be to show that our parent is slow. None until the edge

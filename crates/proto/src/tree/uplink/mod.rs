@@ -46,6 +46,8 @@ pub(crate) struct Situation<'a> {
     pub whole: bool,
     /// Whether the station has no children, and so nothing urgent to report.
     pub quiet: bool,
+    /// Whether its own link is too slow for the sums. Late answers are then no fault of the parent's.
+    pub is_slow: bool,
 }
 
 /// A decision to change parent.

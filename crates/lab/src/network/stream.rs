@@ -1,10 +1,10 @@
 //! One end of a shaped connection.
 //!
-//! The sender metadata time for each chunk on its own link and on the receiver's, stamps the chunk with
+//! The sender reserves time for each chunk on its own link and on the receiver's, stamps the chunk with
 //! the moment it is due, and writes it to the socket at once. The receiver holds it until then. So
 //! what is in flight outlives its sender, as it would on a wire.
 //!
-//! A connection metadata its next chunk only when its last is nearly through. That keeps queues short,
+//! A connection reserves time for its next chunk only when its last is nearly through. That keeps queues short,
 //! lets the sender feel either link, and makes a link's connections take turns.
 
 use std::io;

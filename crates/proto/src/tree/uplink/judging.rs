@@ -1,4 +1,4 @@
-//! What the pings and the metadata says of the parent and the candidates, in the round parameters that `choosing` takes.
+//! What the pings and the metadata say of the parent and the candidates, in the form that `choosing` takes.
 
 use super::choosing::{CandidateStatus, ParentStatus, Past};
 use super::{Candidate, Parent, Situation, Trouble, Uplink};

@@ -41,7 +41,7 @@ That was the steady state. A trace of every message to and from one relay showed
 | Eight sums had queued before it had timed enough of them to say that it was slow, and eight more at each new parent | Seals overtake whatever waits, and those that are in the queue are sent again. Where links have room, the parent does not wait to be told |
 | It sat on the council, and entries took half of its link for 12 s after the leader had stopped sending them | The leader hangs up on the queue, and spares a member as soon as it says that it is congested |
 | It offered nothing for 2 s, because the horizon had not moved to allow for it | On a slow link, a jump in latency is reported at once |
-| Heartbeats queued too, so seals seemed quick beside them, and it took itself for well again | Seals are not timed while pings queue |
+| Heartbeats queued too, so seals seemed quick beside them, and it took itself for well again | The time that pings spend in queues is added back |
 | It blamed its parent for silence, and then went back to it | A slow station is more patient, and does not move for a better place |
 | Its offers stood three deep and all missed, for 25 s. The grace for a late update had bypassed the rule against that | One rule for every offer |
 

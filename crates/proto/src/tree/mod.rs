@@ -416,11 +416,13 @@ impl Tree {
         route: Route,
         sent_at: Option<Micros>,
     ) {
-        // Seals are timed against heartbeats, so they seem quick while those queue too.
-        let queueing = place.parent().map_or(0, |parent| self.links.queueing(parent));
-        let is_in_doubt = self.congestion.is_slow() && queueing > place.period();
-        match sent_at.filter(|_| place.is_timed && !is_in_doubt) {
-            Some(sent_at) => self.congestion.note_seal(cx.now, sent_at, route),
+        // Seals are timed against heartbeats, and on a slow link those wait too. Where all links
+        // are full they always do, and a station that allowed for it would never be taken for well again.
+        let is_exception = self.congestion.is_slow() && !self.congestion.has_full_links;
+        let parent = place.parent().filter(|_| is_exception);
+        let waited = parent.map_or(0, |parent| self.links.queueing(parent));
+        match sent_at.filter(|_| place.is_timed) {
+            Some(sent_at) => self.congestion.note_seal(cx.now, sent_at - waited, route),
             None => self.congestion.gauge.note_other(cx.now),
         }
     }

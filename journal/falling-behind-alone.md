@@ -55,6 +55,9 @@ With 48 real stations, the middle relay's link was slowed for 30 s of 50. These 
 
 We had expected the first remedy to be enough. But the slowest deliveries were of the station's own updates, and not of the others' to it.
 
+**All but the last remedy are only for runs whose links have room.** With four fragments and every link slowed, they left a station 48 or 57 rounds behind in two
+simulated seeds of ten, where none had been over 3. It had settled down to being slow before the rounds grew longer, and then had no room to make up its sums.
+
 ## When every link is slow
 
 Then rounds must lengthen, and the old rule had done that well. With 16 stations all cut to 0.5 Mbit, we counted the seeds in which no update waited over 25 s.

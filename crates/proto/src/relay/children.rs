@@ -249,7 +249,9 @@ impl Child {
                 return Some(Message::Sealed { edge, sent_at: now, seal, remainder });
             }
             // A seal that overtakes leaves its fragment behind, and another one may be current.
-            self.is_spared |= self.report.slow_link.is_some() || !layout.is_split();
+            if self.report.slow_link.is_some() || !layout.is_split() {
+                (self.is_spared, self.may_overtake) = (true, MAX_OVERTAKING);
+            }
             let tensors =
                 effects.require(replica.current(chain, fragment)?.tensors(layout, fragment))?;
             return Some(Message::Snapshot { edge, fragment, tensors });
@@ -271,12 +273,17 @@ impl Child {
     }
 
     /// Decides whether the seals go ahead of their sums. If so, those that wait are sent again first.
-    fn review_lane(&mut self, backlog: u32, is_spared: bool, replica: &Replica) {
+    fn review_lane(&mut self, backlog: u32, is_slow: bool, (layout, replica): (&Layout, &Replica)) {
         self.in_bulk = self.in_bulk.min(backlog);
-        if backlog == 0 {
-            self.may_overtake = MAX_OVERTAKING;
+        // Where all links are full, a child that skipped its sums would not find the room to make them up.
+        // So there the seals pass only a snapshot that has the link to itself.
+        match (layout.is_split(), backlog) {
+            (false, 0) => self.may_overtake = MAX_OVERTAKING,
+            (true, 0 | 2..) => self.may_overtake = 0,
+            _ => {}
         }
-        self.is_spared = is_spared;
+        // Whatever the seals have overtaken, they go on overtaking.
+        self.is_spared = is_slow || self.overtakes() && backlog > 0;
         if self.overtakes() && self.in_bulk > 0 {
             let first = Round(self.next.0.saturating_sub(self.in_bulk.into()).max(1));
             match replica.recall(first) {
@@ -375,10 +382,11 @@ impl Children {
                 && (backlog > 0 || child.queued_at.is_some())
                 // Where links have room, there is no need to wait for the child to measure its own.
                 || !layout.is_split() && child.in_step && backlog >= JAMMED_BACKLOG;
-            // Whatever the seals have overtaken, they go on overtaking.
-            let is_passing = child.is_spared && backlog > 0;
-            let is_spared = is_passing || is_slow && !is_choked && !child.has_entries;
-            child.review_lane(backlog, is_spared, replica);
+            child.review_lane(
+                backlog,
+                is_slow && !is_choked && !child.has_entries,
+                (layout, replica),
+            );
         }
         (children, is_choked)
     }

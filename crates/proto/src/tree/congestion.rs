@@ -99,6 +99,12 @@ impl Congestion {
         self.is_slow
     }
 
+    /// The same, in a run whose links have room. Where all are full, the trouble may well be everyone's, and
+    /// longer rounds then mend it. A station that had settled down to being slow would be left behind.
+    pub fn is_straggling(&self) -> bool {
+        self.is_slow && !self.has_full_links
+    }
+
     /// Whether the link to the parent has had no rest for many rounds.
     pub fn is_slow_inward(&self, now: Micros, period: Micros) -> bool {
         self.sending_since.is_some_and(|since| now - since > PATIENT_ROUNDS * period)

@@ -146,7 +146,7 @@ impl Tree {
         if lender.is_some_and(|lender| self.is_below(lender)) {
             return Some(Move { to: None, reason: MoveReason::Released });
         }
-        let is_slow = self.congestion.is_slow() && !self.is_parent_slow();
+        let is_slow = self.congestion.is_straggling() && !self.is_parent_slow();
         let situation = Situation { chain, progress_at, period, whole, quiet, is_slow };
         self.uplink.review(cx.now, &situation, &mut self.links, &mut cx.effects)
     }
@@ -266,7 +266,7 @@ impl Tree {
     ) -> Report {
         let mut report = Report {
             deserted: self.uplink.deserted().map(|relay| (relay, cx.me)).into_iter().collect(),
-            longest_wait: origin.wait(self.congestion.is_slow()),
+            longest_wait: origin.wait(self.congestion.is_straggling()),
             // A relay needs its sums until it has let its children go.
             slow_link: (self.congestion.is_slow() && relay.is_childless())
                 .then(|| u32::try_from(self.congestion.gauge.seal_time()).unwrap_or(u32::MAX)),
@@ -371,7 +371,8 @@ impl Tree {
             round_trips.extend(self.links.round_trip(peer));
         }
         // Entries that wait for a spared member would only keep the seals off its link.
-        self.links.hang_up_backlogged(now, &mut cx.effects, |id| council.spares(id));
+        let has_room = !self.congestion.has_full_links;
+        self.links.hang_up_backlogged(now, &mut cx.effects, |id| has_room && council.spares(id));
         round_trips.sort_unstable();
         let usual = round_trips.get(round_trips.len() * 2 / 3);
         let round_trip =
@@ -382,7 +383,7 @@ impl Tree {
         let is_congested =
             |id: &StationId| self.links.answer(*id).is_some_and(|a| a.heartbeat.congested);
         let congested: Vec<_> = seats.iter().copied().filter(is_congested).collect();
-        let are_few = 2 * congested.len() + 1 < seats.len() && !self.congestion.has_full_links;
+        let are_few = 2 * congested.len() + 1 < seats.len() && has_room;
         let others_backing_off = if are_few { congested } else { others_backing_off };
         Some(Members { seats, feeders, round_trip, others_backing_off, backing_off })
     }
@@ -416,10 +417,8 @@ impl Tree {
         route: Route,
         sent_at: Option<Micros>,
     ) {
-        // Seals are timed against heartbeats, and on a slow link those wait too. Where all links
-        // are full they always do, and a station that allowed for it would never be taken for well again.
-        let is_exception = self.congestion.is_slow() && !self.congestion.has_full_links;
-        let parent = place.parent().filter(|_| is_exception);
+        // Seals are timed against heartbeats, and on a slow link those wait too.
+        let parent = place.parent().filter(|_| self.congestion.is_straggling());
         let waited = parent.map_or(0, |parent| self.links.queueing(parent));
         match sent_at.filter(|_| place.is_timed) {
             Some(sent_at) => self.congestion.note_seal(cx.now, sent_at - waited, route),

@@ -23,7 +23,11 @@ impl Follower {
             let Mark { round, .. } = marks.find(|mark| mark.state == fragment.digest)?;
             Some(Fragment { round, ..fragment })
         });
-        self.take(cx, id, fragment.ok_or(Rejection::Mismatch("the metadata's digest of the state"))?)
+        self.take(
+            cx,
+            id,
+            fragment.ok_or(Rejection::Mismatch("the metadata's digest of the state"))?,
+        )
     }
 
     /// The parent has sent all that has happened to a rounded fragment `since` one of its rounds.

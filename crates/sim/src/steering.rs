@@ -73,12 +73,26 @@ impl World {
         self.wake(leader)
     }
 
-    /// Once the faults have ended, a rollback must arrive.
+    /// Once the faults have ended, a rollback must arrive. The norm bound may make the way back as long as the
+    /// way out, so one that strides in every round is given a quarter more rounds than came before it.
     pub(crate) fn await_rollback(&mut self) -> Checked {
         let is_pending = |node: &Node| node.chain().metadata().admin.pending_rollback().is_some();
-        self.await_calm(|world| match world.honest_nodes().any(|(_, node)| is_pending(node)) {
-            true => Err(Violation::new(progress::PROMISE, "a rollback has not arrived".into())),
-            false => Ok(()),
-        })
+        let has_arrived =
+            |world: &World| match world.honest_nodes().any(|(_, node)| is_pending(node)) {
+                true => Err(Violation::new(progress::PROMISE, "a rollback has not arrived".into())),
+                false => Ok(()),
+            };
+        loop {
+            let (before, outcome) = (self.record.seals.len(), self.await_calm(has_arrived));
+            let seals = &self.record.seals;
+            let back = seals.iter().rev().take_while(|one| one.seal.stride().is_some()).count();
+            let is_on_its_way =
+                seals.len() > before && back > 0 && 4 * back < 5 * (seals.len() - back);
+            if !(is_on_its_way
+                && outcome.as_ref().is_err_and(|end| end.promise == progress::PROMISE))
+            {
+                return outcome;
+            }
+        }
     }
 }

@@ -162,7 +162,11 @@ impl Record {
     fn check_abandonment(&mut self, first: Round) -> Checked {
         let fork = |detail| Err(Violation::new("no fork", detail));
         let last_term = self.seals.last().map_or(0, |last| last.seal.term);
-        if !self.may_abandon(last_term) && self.branches.detour.is_none() {
+        // Only the stations' promises keep a replaced council from coming back, and most may have lost theirs.
+        let kept_term = self.sealed(Round(first.0 - 1)).map_or(0, |kept| kept.seal.term);
+        if generation(kept_term) < generation(last_term) && self.is_beyond_promises(first) {
+            self.branches.is_unjudged |= self.branches.stable >= first;
+        } else if !self.may_abandon(last_term) && self.branches.detour.is_none() {
             return fork(format!("round {first} has two seals"));
         }
         if self.branches.is_unjudged

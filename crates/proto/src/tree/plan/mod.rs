@@ -41,6 +41,8 @@ pub struct Plan {
     slowest_mbit: f32,
     /// Whether it was made deep on purpose. Entries then do not follow it.
     is_deep: bool,
+    /// The least link on which a station can take a child that was not planned for it.
+    deputy_mbit: f32,
 }
 
 /// The pace that a run is expected to keep, before anything has been measured.
@@ -107,8 +109,15 @@ impl Plan {
         relays.sort_by_key(|id| !centre.members.contains(id));
 
         let (slowest_mbit, is_deep) = (slowest_mbit(settings, roster), settings.min_diameter > 0);
-        let mut plan =
-            Plan { parents: vec![None; roster.0.len()], relays, centre, slowest_mbit, is_deep };
+        let deputy_mbit = if settings.layout.is_split() { 2.0 * slowest_mbit } else { 0.0 };
+        let mut plan = Plan {
+            parents: vec![None; roster.0.len()],
+            relays,
+            centre,
+            slowest_mbit,
+            is_deep,
+            deputy_mbit,
+        };
         if is_deep {
             plan.grow_deep(roster, settings.min_diameter as usize);
             return plan;
@@ -203,6 +212,7 @@ impl Plan {
         let (nearby, distant) = ancestors.split_at(nearby.min(ancestors.len()));
         // Elder siblings stand in for a region's only relay, so that the region stays together.
         let elders = self.relays.iter().take_while(|id| **id != station);
+        let elders = elders.filter(|id| roster.link_mbit(**id) >= self.deputy_mbit);
         let deputies =
             elders.filter(|id| parent.is_some() && self.parent(**id) == parent && near(id));
         let stations = nearby.iter().take(5).chain(deputies.take(2)).chain(distant.iter().take(4));

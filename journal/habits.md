@@ -82,3 +82,5 @@ Its copies first watched for their launcher's death by sending it signal 0. That
 
 A plan in steps counts the slow stations' steps, since those are what the optimiser takes for the user's. The count is the leader's, from reported step
 times, and rides in the seals. The ledger could not give it, because one update holds any number of steps.
+Such a plan has a floor of 10 s. Without one, the GPT example's 60 steps were over in 2 s, the optimiser had only about 15 rounds in which to move,
+and a quicker machine gave a worse model: a loss of 4.13, from 5.7.

@@ -61,6 +61,9 @@ pub(crate) const BOUND_LEEWAY: f32 = 0.99;
 pub(crate) const LEAF_SPANS: u64 = 256;
 /// It earns one more in this much training time.
 pub(crate) const MS_PER_LEAF_SPAN: u64 = 3_600_000;
+/// A plan in steps lasts at least this long. Quick steps share a round, and the optimiser gets nowhere
+/// in a few rounds, however many steps they hold.
+pub(crate) const SHORTEST_PLAN_S: f32 = 10.0;
 /// It earns no more than this, so that a station that has fallen behind knows how long the metadata can be.
 pub(crate) const MAX_LEAF_SPANS: u64 = 512;
 /// The most files being written at once, so that a large model is never copied whole.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use relaywood_optim::Progress;
 use serde::{Deserialize, Serialize};
 
-use crate::config::{LEAF_SPANS, MAX_LEAF_SPANS, MAX_WINDOW, MS_PER_LEAF_SPAN};
+use crate::config::{LEAF_SPANS, MAX_LEAF_SPANS, MAX_WINDOW, MS_PER_LEAF_SPAN, SHORTEST_PLAN_S};
 use crate::state::certificates::has_sat;
 use crate::state::term::generation;
 use crate::{
@@ -163,7 +163,8 @@ impl Chain {
         let planned = settings.planned_steps.filter(|_| self.metadata.admin.finish_at_s.is_none());
         let taken =
             || self.metadata.marks.iter().map(|mark| mark.progress.steps()).fold(0.0, f64::max);
-        planned.map_or(0.0, |planned| (taken() / f64::from(planned)) as f32)
+        let done = planned.map_or(0.0, |planned| (taken() / f64::from(planned)) as f32);
+        done.min(self.elapsed_s() / SHORTEST_PLAN_S)
     }
 
     /// Whether training is over when the run's clock, which starts with the first round parameters, reads this.

@@ -42,7 +42,10 @@ impl World {
                 let last = self.record.seals.last();
                 if generation(seal.term) > last.map_or(0, |last| generation(last.seal.term)) {
                     let was_stuck = last.is_some_and(|last| now - last.at > PATIENCE);
-                    let is_due = answers.was_due || was_stuck;
+                    // The founder's own promise may be from a spell in which it could reach nobody to ask.
+                    let has_waited =
+                        answers.due_at.get(&seal.signer).is_some_and(|at| now - at < SILENCE);
+                    let is_due = answers.was_due || has_waited || was_stuck;
                     let replaced = &mut self.record.branches.replaced_before;
                     if is_due {
                         *replaced = generation(seal.term).max(*replaced);

@@ -101,16 +101,18 @@ impl PoisoningDetector {
         if offer.fragment >= SAMPLED_FRAGMENTS {
             return false;
         }
+        let Some(last) = self.last_sweeps.insert(offer.fragment, offer.sweep) else { return false };
         // A backlog is heavy, and says little of how a gradient follows the model. But it must end.
         if offer.is_several && self.excused < MOST_BACKLOG_OFFERS {
             self.excused += 1;
             return false;
         }
         self.excused = self.excused.saturating_sub((!offer.is_several).into());
-        let Some(last) = self.last_sweeps.insert(offer.fragment, offer.sweep) else { return false };
         self.clips += SPENDING_BLEND * (offer.clips - self.clips);
         self.sweeps += SPENDING_BLEND * (offer.sweep.saturating_sub(last) as f32 - self.sweeps);
-        if self.clips <= self.sweeps * (HEAVY_NORMS * offer.own_clips).clamp(HEAVY_CLIPS, 1.0) {
+        // A case that is open does not depend on the watcher, whose norm comes and goes.
+        let ours = if self.case.is_some() { 0.0 } else { HEAVY_NORMS * offer.own_clips };
+        if self.clips <= self.sweeps * ours.clamp(HEAVY_CLIPS, 1.0) {
             self.case = None;
             return false;
         }
@@ -187,7 +189,8 @@ mod tests {
         sign: f32,
         clips: f32,
         own_clips: f32,
-        is_several: bool,
+        /// Whether its offer in a sweep names several updates.
+        is_several: fn(u64) -> bool,
         loss_left: f32,
         /// Where the weights start, and where the crowd wants them.
         crowd: f32,
@@ -199,7 +202,7 @@ mod tests {
         sign: -1.0,
         clips: 1.0,
         own_clips: 0.25,
-        is_several: false,
+        is_several: |_| false,
         loss_left: 0.5,
         crowd: 0.0,
         is_far: false,
@@ -218,7 +221,7 @@ mod tests {
                 fragment: 0,
                 sweep,
                 values: &values,
-                is_several,
+                is_several: is_several(sweep),
                 boosts: &boosts,
                 weights: &weights,
                 loss_left,
@@ -265,7 +268,12 @@ mod tests {
 
     #[test]
     fn a_backlog_is_let_pass_but_naming_several_updates_is_no_lasting_cover() {
-        let sweep = conviction(Trial { is_several: true, ..REVERSED }).unwrap();
+        let sweep = conviction(Trial { is_several: |_| true, ..REVERSED }).unwrap();
         assert!(sweep > MOST_BACKLOG_OFFERS.into(), "{sweep}");
+    }
+
+    #[test]
+    fn offers_that_are_let_pass_do_not_make_the_others_look_light() {
+        assert!(conviction(Trial { is_several: |sweep| sweep % 2 == 0, ..REVERSED }).is_some());
     }
 }

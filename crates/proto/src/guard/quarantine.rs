@@ -36,6 +36,11 @@ impl Quarantines {
         self.0.get(&station).is_some_and(|term| term.since_ms.is_some())
     }
 
+    /// Whether the station is in a term that is longer than the shortest.
+    pub(crate) fn holds_long(&self, station: StationId) -> bool {
+        self.holds(station) && self.0[&station].repeats > 0
+    }
+
     pub(crate) fn begin(&mut self, station: StationId, elapsed_ms: u64) {
         let repeats = self.0.get(&station).map_or(0, |last| last.repeats.saturating_add(1));
         self.0.insert(station, Term { repeats, since_ms: Some(elapsed_ms) });

@@ -219,6 +219,8 @@ impl Origin {
         if !self.fence.is_passed(chain)
             || !self.outbox.has_room(layout)
             || chain.is_over(cx.settings())
+            // Such updates would be stale when the term ended, and would hold up the run's close.
+            || chain.metadata().quarantines.holds_long(cx.me)
         {
             return None;
         }

@@ -1,7 +1,7 @@
 # The journal
 
 One file for each key decision: the problem, what was tried, the numbers, and the wrong guesses. Figures
-are from the code of the time. [results.md](results.md) has the latest ones.
+are from the code of the time. [results.md](results.md) has the latest ones. A † marks what has been superseded.
 
 **Where we stand**
 
@@ -17,9 +17,10 @@ are from the code of the time. [results.md](results.md) has the latest ones.
 - [relaying.md](relaying.md): prompt relaying, against one parcel per edge per round
 - [fragments-move-alone.md](fragments-move-alone.md): catching up without a whole snapshot
 - [uneven-fragments.md](uneven-fragments.md): one long fragment kept missing its rounds
-- [restarts-on-the-council.md](restarts-on-the-council.md): Raft, on disks that may be old
+- [restarts-on-the-council.md](restarts-on-the-council.md): Raft, on disks that may be old († a council that has forgotten too much is now [replaced](a-new-council.md))
 - [a-slow-leader.md](a-slow-leader.md): a slow disk or link at the centre, and where a failover's time goes
-- [slow-links-and-crowded-machines.md](slow-links-and-crowded-machines.md) and [slow-disks.md](slow-disks.md)
+- [slow-disks.md](slow-disks.md): when every disk is slow
+- [slow-links-and-crowded-machines.md](slow-links-and-crowded-machines.md) († its longer rounds gave way to [falling behind alone](falling-behind-alone.md))
 - [gauges.md](gauges.md): measuring a slow link rather than its queue
 - [falling-behind-alone.md](falling-behind-alone.md): one slow link no longer sets the pace, and what happens when all are slow
 - [a-plan-that-fits.md](a-plan-that-fits.md): a budget for each link, and entries that go from member to member
@@ -39,14 +40,14 @@ are from the code of the time. [results.md](results.md) has the latest ones.
 
 - [ridge.md](ridge.md): for a user of SGD, a penalty in place of SGD's slowness
 - [users-settings.md](users-settings.md): for a user of Adam or Muon, their own length, decay and time
-- [optimiser.md](optimiser.md): today's optimiser, which preconditions the sealed sums
+- [optimiser.md](optimiser.md): today's optimiser, which preconditions the sealed sums († the length of its step, by the two pages above)
 - [two-designs.md](two-designs.md): preconditioning at the origins or at the seal, tried on a GPT
 - [look-ahead.md](look-ahead.md): none, DANA, or a forecast for each station
-- [stale-gradients.md](stale-gradients.md): what limited the race, and four changes that took 40% off it
-- [link-bound-learning.md](link-bound-learning.md): staggered fragments and local steps
+- [stale-gradients.md](stale-gradients.md): what limited the race, and four changes that took 40% off it († the first optimiser's figures)
+- [link-bound-learning.md](link-bound-learning.md): staggered fragments and local steps († by [thin-links.md](thin-links.md))
 - [habits.md](habits.md): schedulers, edited weights, validation, and what else PyTorch scripts do
 - [task-and-baselines.md](task-and-baselines.md): what we are measured against
-- [whitening.md](whitening.md), [speed-not-rate.md](speed-not-rate.md) and [weight-decay.md](weight-decay.md): the first optimiser, superseded by [optimiser.md](optimiser.md). The study's flags for it are gone
+- [whitening.md](whitening.md), [speed-not-rate.md](speed-not-rate.md) and [weight-decay.md](weight-decay.md): † the first optimiser, replaced by [optimiser.md](optimiser.md). The study's flags for it are gone
 
 **Hostile stations**
 
@@ -71,7 +72,7 @@ are from the code of the time. [results.md](results.md) has the latest ones.
 
 - [stable-seals.md](stable-seals.md): old disks on the council, and how long an origin keeps an update
 - [a-new-council.md](a-new-council.md): how most stations go on when the council is lost or cut off
-- [deaths-and-restarts.md](deaths-and-restarts.md): a restart after a death, and stations that cease to count
+- [deaths-and-restarts.md](deaths-and-restarts.md): a restart after a death, and stations that cease to count († its bare majority, by the page above)
 - [the-last-whole-model.md](the-last-whole-model.md): a catch-up that left no station with a model to go on from
 - [short-rounds.md](short-rounds.md): rounds too short for the leader's arithmetic
 - [what-the-simulator-found.md](what-the-simulator-found.md) and [removing-rules.md](removing-rules.md)

@@ -141,3 +141,25 @@ fn a_command_to_train_for_longer_does_not_close_a_run_that_has_waited_long() {
     assert_eq!(closing_by(&mut world, 95), None);
     assert_eq!(closing_by(&mut world, 120), Some(vec![5]));
 }
+
+/// The council is cut off at some moment near the close, and closes all the same if it has heard enough.
+#[test]
+fn a_run_that_is_split_as_it_closes_ends_with_one_model() {
+    let mut closed_alone = 0;
+    for cut_ms in (17_000..32_000).step_by(500) {
+        let mut scenario = Scenario { machines: Scenario::quiet(7, 1).machines, ..short_run(7, 0) };
+        scenario.set_model(24, 12);
+        scenario.use_coarse_stream();
+        scenario.settings.round_ms = Some(400);
+        let council = Target::Stations((0..3).map(StationId).collect());
+        scenario.faults = vec![Fault { at: cut_ms * MS, ..fault(0, 100, council, CUT_OFF) }];
+        let mut world = World::new(scenario);
+        world.run_until(60 * SECOND).unwrap();
+        let [ours, theirs] = [0, 6].map(|id| world.node(StationId(id)).unwrap());
+        if ours.status().closed && !theirs.status().closed {
+            closed_alone += 1;
+            assert!(ours.all_params() == theirs.all_params(), "cut at {cut_ms} ms");
+        }
+    }
+    assert!(closed_alone > 0);
+}

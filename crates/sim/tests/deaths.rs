@@ -75,6 +75,17 @@ fn a_member_that_lost_its_vote_makes_up_for_an_empty_disk() {
     assert!(gives_receipts_within(&mut world, 15 * SECOND));
 }
 
+/// The same, with the third seat in reach. The seals that only the other voter's log has must be kept.
+#[test]
+fn an_empty_disk_among_two_voters_takes_no_new_council_if_the_third_seat_answers() {
+    let mut world = cluster(3, 3);
+    strike(&mut world, &[1], 10 * SECOND, RESTART);
+    wait(&mut world, 9 * SECOND);
+    strike(&mut world, &[2], 500 * MS, Harm::Crash { loss: Loss::Everything, silent: false });
+    assert!(gives_receipts_within(&mut world, 15 * SECOND));
+    assert_eq!(world.record().tally().takeovers, 0);
+}
+
 /// 0 and 1 alone have the last seals. 1 forgets them, and 0 is away for less than the council's patience.
 #[test]
 fn a_bare_majority_first_waits_for_the_member_that_may_have_more() {

@@ -167,10 +167,18 @@ impl Logs {
 
     /// The voters according to whoever knows most. Metadata that goes beyond every log knows better.
     pub fn voters(&self, chain: &Chain) -> Vec<StationId> {
-        match self.any(|standing| standing.covers(Progress::of(chain))) {
-            true => self.latest_voters(),
-            false => chain.metadata().council.clone(),
+        let seats = &chain.metadata().council;
+        if !self.any(|standing| standing.covers(Progress::of(chain))) {
+            return seats.clone();
         }
+        // One log of two is not enough, but that of a seat which has lost its vote makes it so.
+        let mut voters = self.latest_voters();
+        let has_log = |id: &StationId| self.get(*id).map(|standing| standing.last.is_some());
+        if voters.len() == 2 && voters.iter().any(|id| has_log(id) == Some(false)) {
+            voters
+                .extend(seats.iter().find(|id| !voters.contains(id) && has_log(id) == Some(true)));
+        }
+        voters
     }
 
     /// Two voters may have been joined by a third without the one knowing, and a majority of three

@@ -59,6 +59,8 @@ pub(crate) struct Leader {
     must_finish: bool,
     /// The round at which the run could first have been closed.
     closable_at: Option<Round>,
+    /// The last round that trained or moved the model, or may have under another leader.
+    moved_at: Round,
 }
 
 impl Leader {
@@ -72,6 +74,7 @@ impl Leader {
             judge: Judge::default(),
             must_finish: false,
             closable_at: None,
+            moved_at: Round(0),
         }
     }
 
@@ -88,7 +91,7 @@ impl Leader {
     }
 
     pub fn start(&mut self, sealer: Sealer) {
-        self.sealer = Some(sealer);
+        (self.moved_at, self.sealer) = (sealer.first_round, Some(sealer));
     }
 
     pub fn take_command(&mut self, command: AdminCommand) {
@@ -323,6 +326,10 @@ impl Leader {
         }
         // A command to train for longer may have been proposed, and not have committed yet.
         let is_over = chain.is_over(cx.settings()) && sealer.is_overtime(cx.now, cx.settings());
+        let tip = sealer.tip();
+        if !is_over || !metadata.marks[chain.layout().fragment_of(tip.round()).index()].at_rest {
+            self.moved_at = self.moved_at.max(tip.round());
+        }
         // Halfway back to a checkpoint, the model is of no use.
         if !is_over || metadata.admin.closed || metadata.admin.pending_rollback().is_some() {
             self.closable_at = None;
@@ -346,7 +353,11 @@ impl Leader {
         let waited_for = round.since(since) as Micros * sealer.schedule().period;
         (relay.buffer_count(cx) >= senders || waited_for > DRAIN_WAIT).then_some(())?;
         let is_owed = cx.settings().is_coarse() && !metadata.marks.iter().all(|mark| mark.at_rest);
-        (!is_owed || waited >= PAYOUT_SWEEPS).then_some(Amendment::Close { undrained })
+        // The closing seal may yet be abandoned, when stations have already left with the model. So that must
+        // be stable first, and a new council can then close on no other.
+        let is_final = is_owed || gives_up || tip.stable() >= self.moved_at;
+        (is_final && (!is_owed || waited >= PAYOUT_SWEEPS))
+            .then_some(Amendment::Close { undrained })
     }
 
     pub fn assert_invariants(&self, chain: &Chain) {

@@ -61,6 +61,12 @@ Seeds shift with the code, so these no longer show it.
 Stations take metadata only from one that has provably had a seat. A founder may never have had one. The signatures of its whole quorum would be
 21 kB at 640 stations, in metadata that is hashed at every seal. It shows one, from another trusted station. That stops a lone liar, but not two.
 
+## The close
+
+Stations exit on the closing seal, which may not be stable. To make them wait for that would strand a run whose stations die just then. The leader instead waits until
+the last round that moved the model is stable, so any successor has the same weights. In every simulated case that we tried, the wait for receipts had already seen to that,
+so no test notices if this rule is removed.
+
 ## Figures
 
 One seed each, in the lab, at 03c27f0. Every run passed all ten checks, with nothing lost or doubled and identical models.

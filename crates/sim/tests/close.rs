@@ -146,9 +146,9 @@ fn a_command_to_train_for_longer_does_not_close_a_run_that_has_waited_long() {
 #[test]
 fn a_run_that_is_split_as_it_closes_ends_with_one_model() {
     let mut closed_alone = 0;
-    for cut_ms in (17_000..32_000).step_by(500) {
+    for cut_ms in (16_000..23_000).step_by(500) {
         let mut scenario = Scenario { machines: Scenario::quiet(7, 1).machines, ..short_run(7, 0) };
-        scenario.set_model(24, 12);
+        scenario.set_model(12, 3);
         scenario.use_coarse_stream();
         scenario.settings.round_ms = Some(400);
         let council = Target::Stations((0..3).map(StationId).collect());

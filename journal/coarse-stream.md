@@ -50,7 +50,7 @@ the outward bits. Each figure is the final accuracy against synchronous SGD, as 
 We had expected the lattice to be the cost. **It is the origins' rounding.** That goes in before the preconditioner, and its size follows each
 origin's own gradient, most of which cancels in the sum under skew. But a leaf's link is as slow one way as the other, so an update can have no more bits than a change. What
 helped was a recipe of its own, with more damping and a longer memory (`f7c6604`). The table is flat beyond five steps, and this short run of a small model
-would even prefer two. We went to seven (`9f7ae0d`), for a large model's sake: there the sweep is what is scarce.
+would even prefer two. We went to seven (`9f7ae0d`), for a large model's sake: there the sweep is what is scarce. It is now 14, and origins [round by their links](thin-links.md#rounding-by-the-link).
 
 ## The forecast
 

@@ -31,7 +31,7 @@ def _arguments() -> argparse.Namespace:
     add("--rivals", nargs="*", choices=RIVALS, default=list(RIVALS))
     add("--seeds", type=int, nargs="+", default=[201, 202, 203])
     add("--out", type=Path, default=Path("out/thin"), help="runs already there are not repeated")
-    add("--at-once", type=int, default=1, help="runs at a time; one of the GPT needs 8 cores")
+    add("--at-once", type=int, default=1, help="runs at a time; one of the GPT needs 5 cores")
     add("--relaywood", type=Path, default=lab.ROOT / "target/release/relaywood")
     add("--results", type=Path, default=Path(__file__).with_name("tuned"))
     return parser.parse_args()

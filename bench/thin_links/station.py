@@ -3,6 +3,7 @@
 import json
 import os
 import sys
+import threading
 
 import torch
 
@@ -15,6 +16,8 @@ workload, seed, tuned = THIN[sys.argv[1]], int(sys.argv[2]), json.loads(sys.argv
 x, y = workload.data().train.piece(int(os.environ["RANK"]))
 model = workload.model(seed)
 optimizer = relaywood.Optimizer(model, *optimizers.build("adamw", model, **tuned))
+# A real station has cores besides its trainer's. Here the trainers would crowd the stations out.
+os.setpriority(os.PRIO_PROCESS, threading.get_native_id(), 19)
 while optimizer.running:
     rows = torch.randint(len(x), (workload.batch,))
     optimizer.zero_grad()

@@ -20,7 +20,7 @@ KINDS = {
     "coarse": ("stream = 'coarse'", 1),
     "coarse-half": ("stream = 'coarse'", 1 / 2),
     "coarse-third": ("stream = 'coarse'", 1 / 3),
-    # The step on which 640 origins' updates add up to 5.4 bits.
+    # About what 640 origins on the usual links round to, here for every station alike.
     "coarse-640": ("stream = 'coarse'\nquant_step = 5.1", 1),
     "coarse-640-third": ("stream = 'coarse'\nquant_step = 5.1", 1 / 3),
 }

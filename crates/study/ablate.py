@@ -1,7 +1,7 @@
 """Changes each of the optimiser's fitted numbers in turn: python ablate.py STUDY TASKS.
 
 STUDY is the relaywood-study command, and TASKS a folder from `make_tasks.py TASKS 32`. Each number
-is tried on the kind of run that it is there for. The output is the table in docs/learning.md.
+is tried on the kind of run that it is there for. The output is a table in docs/learning.md.
 """
 
 import statistics
@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 STUDY, TASKS = sys.argv[1:]
 CASES = {
     "race": "race --stations 640 --sgd-rate 0.1 --stop-s 70",
-    "Adam": "brief --stations 32 --adam-rate 0.01",
+    "raw units": f"brief {TASKS}/raw-units --stations 32",
     "Adam, high rate": "brief --stations 32 --adam-rate 0.05",
     "stall": "stall --stations 32 --sgd-rate 0.1",
 }
@@ -21,12 +21,12 @@ ABLATIONS = [
     ("memory", 10, "race"),
     ("memory_growth", 0, "race"),
     ("damping", 10, "race"),
-    ("look_ahead", 0, "Adam, high rate"),
+    ("look_ahead", 0, "race"),
     ("revision", 0, "race"),
     ("sgd_steps", 3, "race"),
     ("sgd_nesterov", 0, "race"),
     ("sgd_rows", 1e9, "race"),
-    ("small_loss", 1e-3, "race"),
+    ("small_loss", 1e-3, "raw units"),
     ("sgd_length", 0.2, "race"),
     ("sgd_half_life", 1e6, "race"),
     ("full_participation", 0.01, "stall"),

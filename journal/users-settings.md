@@ -38,7 +38,7 @@ nothing for a user of Adam. `splice` has 240 inputs and about 2,200 rows. Muon's
 
 Dividing each column by the root of its second moment, before the inverse, took `chess` at three times Muon's rate from 52 to 74, and
 readings in raw units from 41 to 45. It changed the GPT, `weather` and `flights` by 0.1 at most. We think that it revives units that have nearly died.
-A warm-up of 15 delays added nothing to it. **That case is still short:** later versions gave 61 to 75, against 77.
+A warm-up of 15 delays added nothing to it. Later versions gave 61 to 75, against 77. On the suite's longer run, with its own tuned rate, it is Muon that collapses: 39.8, against our 70.7.
 
 ## Adam's step is not a fifth of its rate
 
@@ -75,6 +75,31 @@ on the inputs alone 29.8. So Muon's matrices keep wide blocks up to 64M paramete
 these closed it: less damping of rows, inputs or outputs; a longer look-ahead; a lower rate; a head stepped by Adam; no partition. Leaving out the damping
 towards Adam gave a point back, and cost `flights` 3.6. Covariances about the momentum, which help SGD, made no difference.
 
-## What stayed
+A second search, at a width of 128, started from 35.4 against Muon's 37.3. Everything that it tried was worse:
 
-A look-ahead of 1 and a revision of 1 are the derived values, and Adam does as well with them. They slowed the race from 40 s to 50, so 0.8 and 1.5 stay.
+| a warm-up over a tenth of the run | Newton-Schulz after Shampoo | statistics that remember 4 times as long | 0.4 times | a shorter momentum | a longer one at first |
+| --- | --- | --- | --- | --- | --- |
+| 34.4 | 33.8 | 32.3 | 34.1 | 34.1 | 34.6 |
+
+## The weather sites still overfit a little
+
+On real stations the test score peaks about level with AdamW's last, and then falls by half a point. In virtual time, over two seeds, AdamW's
+case scored 46.3. It scored 46.7 with 0.6 of the rate, and the same with thirty times the damping towards Adam. With none of that damping it scored 45.8. For Muon's case, a cool-down over the whole run,
+a shorter momentum and a longer look-ahead each changed it by 0.1 at most. Both remedies make the step slower for every model, so we took neither.
+
+## Fourteen numbers: not reached
+
+The aim was at most 14 fitted numbers, and [there are 25](../docs/learning.md#the-fitted-numbers). We tried to put a derived value in the place of each likely one. Times are
+geometric means from `relaywood-study`, given SGD at 0.1: nine races of 640 stations on four tasks, and ten tasks on 32 stations with two seeds.
+
+| | races | ten tasks |
+| --- | --- | --- |
+| before the search | 36.7 s | 18.7 s |
+| `look_ahead` and `revision` at their derived value of 1 | 40.1 s | 19.3 s |
+| no `sgd_half_life`: the length goes by the root of the momentum's memory | 37.7 s | 19.8 s |
+| the same, by the memory itself | 37.7 s | 20.0 s |
+| the first of those, and no `FEWEST_INPUTS` | 38.0 s | 24.4 s |
+
+With the derived look-ahead, and no `adam_lead`, the GPT lost 1.5 points and `chess` 1.8. A cool-down over the whole run cost the GPT 0.6 more. Without `sgd_steps` the built-in race was no slower, but it is
+all that keeps a fine-tune's steps as short as its low rate asks. Each removal costs a few percent of the time to the mark, which is the
+number that matters most. So they stay.

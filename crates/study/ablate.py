@@ -13,11 +13,10 @@ STUDY, TASKS = sys.argv[1:]
 CASES = {
     "race": "race --stations 640 --sgd-rate 0.1 --stop-s 70",
     "raw units": f"brief {TASKS}/raw-units --stations 32",
-    "Adam, high rate": "brief --stations 32 --adam-rate 0.05",
+    "spirals": f"brief {TASKS}/spirals --stations 32",
     "stall": "stall --stations 32 --sgd-rate 0.1",
 }
 ABLATIONS = [
-    ("cool_down", 0.01, "Adam, high rate"),
     ("memory", 10, "race"),
     ("memory_growth", 0, "race"),
     ("damping", 10, "race"),
@@ -28,7 +27,7 @@ ABLATIONS = [
     ("sgd_rows", 1e9, "race"),
     ("small_loss", 1e-3, "raw units"),
     ("sgd_length", 0.2, "race"),
-    ("sgd_half_life", 1e6, "race"),
+    ("sgd_half_life", 1e6, "spirals"),
     ("full_participation", 0.01, "stall"),
     ("sweeps_per_delay", 1, "race"),
     ("clip", 0.2, "race"),

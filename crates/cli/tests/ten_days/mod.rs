@@ -177,7 +177,6 @@ fn old_run() -> Site {
 }
 
 #[test]
-#[ignore = "the release has yet to be made"]
 fn the_files_of_the_last_release_are_read_and_its_run_goes_on() {
     let mut site = old_run();
     let (old_seals, old_facts) = (site.seals("ash"), site.facts("ash").count());

@@ -164,9 +164,9 @@ impl Record {
         let last_term = self.seals.last().map_or(0, |last| last.seal.term);
         // Only the stations' promises keep a replaced council from coming back, and most may have lost theirs.
         let kept_term = self.sealed(Round(first.0 - 1)).map_or(0, |kept| kept.seal.term);
-        if generation(kept_term) < generation(last_term) && self.is_beyond_promises(first) {
-            self.branches.is_unjudged |= self.branches.stable >= first;
-        } else if !self.may_abandon(last_term) && self.branches.detour.is_none() {
+        let may_return =
+            || generation(kept_term) < generation(last_term) && self.is_beyond_promises(first);
+        if !self.may_abandon(last_term) && self.branches.detour.is_none() && !may_return() {
             return fork(format!("round {first} has two seals"));
         }
         if self.branches.is_unjudged

@@ -79,6 +79,7 @@ are from the code of the time. [results.md](results.md) has the latest ones. A â
 - [pinned-seeds.md](pinned-seeds.md): why seeds that once failed are no longer tests, and what replaced each
 - [unseen-scenarios.md](unseen-scenarios.md): random scenarios, what they found, and what still fails
 - [audit.md](audit.md) and [lab-network.md](lab-network.md)
+- [rivals.md](rivals.md): the race against torchft and hivemind, and how they were tuned
 - [suite.md](suite.md): real workloads, and honest rivals
 
 ## Old words

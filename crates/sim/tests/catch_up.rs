@@ -92,3 +92,17 @@ fn a_gap_in_the_log_of_seals_is_closed_at_once() {
         assert!(saved.get() >= Some(relays_from), "{at_s}: {:?} for {relays_from}", saved.get());
     }
 }
+
+/// A seal can overtake the very sum with which the station would have caught up.
+#[test]
+fn a_station_catches_up_whenever_its_slow_link_recovers() {
+    for seed in 0..24 {
+        let mut scenario = Scenario { seed, calm_at: 20 * SECOND, ..Scenario::quiet(5, 1) };
+        scenario.settings.council_size = Some(3);
+        let mut world = World::new(scenario);
+        world.run_until(3 * SECOND).unwrap();
+        strike(&mut world, OUTSIDE, 2 * SECOND, Harm::SlowLink(0.015 + 0.001 * seed as f32));
+        world.run_until(12 * SECOND).unwrap();
+        assert_eq!(count_whole(&world), 2, "seed {seed}");
+    }
+}

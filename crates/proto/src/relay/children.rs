@@ -68,6 +68,8 @@ pub(crate) struct Child {
     snapshot_at: Option<Micros>,
     /// How many more seals may overtake what waits for its link. None may pass metadata or a merged change.
     may_overtake: u32,
+    /// The sum that would make a fragment current, while a seal could still overtake it.
+    last_missed: Option<(FragmentId, Round)>,
     /// How many seals have been put on the bulk lane since one last overtook.
     in_bulk: u32,
     /// No snapshot goes before this.
@@ -155,6 +157,7 @@ impl Child {
             is_spared: false,
             snapshot_at: None,
             may_overtake: 0,
+            last_missed: None,
             in_bulk: 0,
             rests_until: Micros::MIN,
         }
@@ -258,6 +261,8 @@ impl Child {
         };
         if sealed.seal.round < chain.metadata().marks[fragment.index()].round {
             self.behind.insert(fragment, Some(sealed.seal.round));
+        } else {
+            self.last_missed = Some((fragment, sealed.seal.round));
         }
         let remainder = Remainder::Whole(sealed.packed());
         Some(Message::Sealed { edge, sent_at: now, seal: sealed.seal.clone(), remainder })
@@ -275,6 +280,7 @@ impl Child {
     /// Decides whether the seals go ahead of their sums. If so, those that wait are sent again first.
     fn review_lane(&mut self, backlog: u32, is_slow: bool, (layout, replica): (&Layout, &Replica)) {
         self.in_bulk = self.in_bulk.min(backlog);
+        self.last_missed.take_if(|_| backlog == 0);
         // Where all links are full, a child that skipped its sums would not find the room to make them up.
         // So there the seals pass only a snapshot that has the link to itself.
         match (layout.is_split(), backlog) {
@@ -300,10 +306,15 @@ impl Child {
         sealed: &Sealed,
         remainder: impl FnOnce() -> Remainder,
     ) -> Message {
-        let of_no_use = self.behind.contains_key(&chain.layout().fragment_of(self.next));
+        let fragment = chain.layout().fragment_of(self.next);
+        let of_no_use = self.behind.contains_key(&fragment);
         self.next = self.next + 1;
         let remainder = if self.overtakes() {
             self.may_overtake -= 1;
+            // The child will still be behind, and will not ask again.
+            if let Some((_, round)) = self.last_missed.take_if(|(of, _)| *of == fragment) {
+                self.behind.entry(fragment).or_insert(Some(round));
+            }
             Remainder::Overtaking
         } else {
             self.in_bulk += 1;

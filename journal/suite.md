@@ -29,15 +29,21 @@ first results that anyone saw of `homes`, `watch` and `pronounce`. No run was re
 | `weather` | adamw | 301 | 45.7 | 46.7 | -1.0 | never | 420 | 99% | held |
 | `weather` | adamw, rate x3 | 301 | 45.3 | 46.9 | -1.6 | never | 540 | 98% | `delivery`, `bystanders` |
 | `weather` | adamw, time x0.5 | 301 | 46.3 | 46.7 | -0.4 | 188 | 420 | 99% | held |
+| `weather` | adamw | 302 | 46.2 | 46.6 | -0.4 | 226 | 465 | 100% | held |
+| `weather` | adamw | 303 | 46.5 | 46.9 | -0.5 | 393 | 405 | 92% | held |
 | `weather` | muon | 301 | 46.4 | 46.7 | -0.3 | 196 | 405 | 100% | held |
 | `weather` | sgd | 301 | 46.7 | 45.6 | +1.0 | 167 | 405 | 99% | held |
 | `flights` | adamw | 301 | 27.7 | 26.9 | +0.8 | 272 | 315 | 99% | held |
 | `flights` | muon | 301 | 27.1 | 28.0 | -0.9 | never | 255 | 99% | `delivery`, `bystanders` |
+| `flights` | sgd | 301 | 24.8 | 26.2 | -1.4 | never | 435 | 74% | `delivery` |
 | `gpt` | adamw | 301 | 43.3 | 30.3 | +13.0 | 165 | 435 | 98% | `delivery` |
 | `gpt` | adamw, time x0.5 | 301 | 32.8 | 30.3 | +2.6 | 158 | 435 | 97% | `delivery` |
 | `gpt` | muon | 301 | 46.9 | 42.8 | +4.1 | 392 | 570 | 98% | `delivery` |
+| `gpt` | sgd | 301 | 29.4 | 27.5 | +2.0 | 180 | 420 | 96% | `delivery` |
 | `gpt-large` | muon | 301 | 36.4 | 42.4 | -6.0 | never | 540 | 90% | `delivery` |
 | `fine-tune` | adamw | 301 | 52.4 | 50.1 | +2.3 | 377 | 540 | 99% | `delivery`, `bystanders` |
+| `fine-tune` | sgd | 301 | 46.4 | 46.3 | +0.1 | 541 | 465 | 96% | `delivery` |
+| `resnet` | adamw | 301 | 90.8 | 88.5 | +2.2 | 120 | 540 | 77% | `bystanders` |
 | `letter` | adamw | 301 | 96.0 | 94.8 | +1.2 | 121 | 480 | 100% | held |
 | `magic` | adamw | 301 | 86.7 | 86.7 | -0.0 | 121 | 270 | 99% | held |
 | `satimage` | adamw | 301 | 90.4 | 90.7 | -0.3 | 91 | 420 | 99% | held |
@@ -57,6 +63,7 @@ first results that anyone saw of `homes`, `watch` and `pronounce`. No run was re
 | `homes` | sgd | 301 | 70.0 | 69.8 | +0.2 | 393 | 360 | 97% | `delivery`, `bystanders` |
 | `watch` | adamw | 301 | 97.2 | 96.6 | +0.5 | 121 | 510 | 100% | held |
 | `watch` | muon | 301 | 96.9 | 97.2 | -0.3 | 302 | 465 | 99% | held |
+| `watch` | sgd | 301 | 96.5 | 95.1 | +1.5 | 136 | 435 | 89% | held |
 | `pronounce` | adamw | 301 | 90.9 | 89.2 | +1.7 | 166 | 495 | 100% | held |
 | `pronounce` | muon | 301 | 90.9 | 90.2 | +0.7 | 240 | 435 | 99% | held |
 | `chess` | adamw, quick | 201 | 72.8 | 74.5 | -1.8 | never | 114 | 98% | held |
@@ -72,7 +79,7 @@ first results that anyone saw of `homes`, `watch` and `pronounce`. No run was re
   other late updates came as another run started on the same cores.
 - The machine's disk was full for about 30 s during `fine-tune` with AdamW, `flights` with Muon, `homes` with SGD and `weather` at three times the rate. Each sealed nothing for that time, and
   then went on. Their scores include that outage.
-- `protein` at the quick pace was short of cores, and kept 87% of its pace.
+- `protein` at the quick pace, `resnet`, and `flights` with SGD were short of cores, and kept 87%, 77% and 74% of their pace. The last also missed its mark.
 - `gpt-large` had nine cores to itself, but its busiest station used a whole one. Delivery p99 was 19 s, against a bound of 11, and 7% of its updates were down-weighted. We did not trace it.
 
 **`gpt-large`.** A sweep took 3.3 s, which is longer than the slowest station's step, so a gradient was two or three steps late. In virtual time, a delay of under two steps

@@ -52,6 +52,7 @@ are from the code of the time. [results.md](results.md) has the latest ones. A â
 **Hostile stations**
 
 - [work.md](work.md): one station that spoilt the model with a short vector, and a budget for the work that it does
+- [colluders.md](colluders.md): many attackers at once, the honest stations that were taken for them, and a shared allowance that was dropped
 - [a-liar-among-few.md](a-liar-among-few.md): step times, recovery and the ledger, when most stations are partly trusted
 - [sponsors.md](sponsors.md): why a partly trusted station no longer waits at a repair
 - [strangers-and-bounds.md](strangers-and-bounds.md): idle callers, decoding, and the size of the record

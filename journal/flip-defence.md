@@ -1,5 +1,7 @@
 # Attackers just inside the bound
 
+[colluders.md](colluders.md) says how the detector and its terms have changed since.
+
 ## The problem
 
 The clip is four times the usual norm, because a tighter one biases skewed data. With room for a backlog

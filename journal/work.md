@@ -1,5 +1,7 @@
 # A budget of work
 
+[colluders.md](colluders.md) has the overdraft and the longer term that were added since.
+
 ## The problem
 
 One partly trusted station of 64 handed in a fixed random vector, no longer than its own gradient. Accuracy fell from 77.5% to

@@ -91,3 +91,8 @@ The suite's `gpt` with AdamW, seed 201, and two of its 16 stations reversing fro
 100 s, and nobody else was. That is one run, before the last mend, and it broke `delivery`; its disk was full for a moment at the start. We have no good run of that seed without attackers.
 
 On the coarse stream, a lone `cancel` had once lost 1.3 points. With seed 31 it now left 78.9, and 78.6 to 78.8 in three runs on earlier forms of these changes. A run with no attack left 78.7.
+
+## Left open
+
+After these changes, two honest stations of 640 on separate machines were quarantined just after a takeover. None of the honest runs above had a stop of
+sealing in it. Judging every six offers lets a few seconds' backlog be enough for a conviction, and the longer term makes that dearer. It has not been reproduced.

@@ -90,7 +90,7 @@ mend, that `flip` run ended at 77.2 with all 13 caught, though on a quieter mach
 The suite's `gpt` with AdamW, seed 201, and two of its 16 stations reversing from 15 s, ended at 31.4 against the rival's 30.7. They were quarantined after 66 and
 100 s, and nobody else was. That is one run, before the last mend, and it broke `delivery`; its disk was full for a moment at the start. We have no good run of that seed without attackers.
 
-On the coarse stream, a lone `cancel` had once lost 1.3 points. With seed 31 it now left 78.9, and 78.6 to 78.8 in three runs on earlier forms of these changes. A run with no attack left 78.7.
+On the coarse stream, a lone `cancel` had once lost 1.3 points. With seed 31 it now left 78.9, and 78.6 to 78.8 in three runs on earlier forms of these changes. Two runs with no attack left 79.2 and 78.7.
 
 ## Left open
 

@@ -85,6 +85,40 @@ Everything above is of older code. These are from `d944a05`, `2433a6a` and two s
     on `40d6382`, and still above the baseline.
 19. Losing all seven voters' disks in a blackout abandoned no seal. So real processes have not yet shown the checker one.
 
+### Before 0.2.0: three workloads, four schedules
+
+The promises were listed afresh. What was new was the coarse stream, the takeover, stations that cease to count, the budget of work
+and upgrades, so each got a fault: the schedules `attrition` and `succession`, and the workloads `coarse` and `thin`. These are the
+first passes, `storm` on `15bd44e` and the others on `cf2ce4f`. [The docs](../docs/promises.md) have their repeats.
+
+| workload | schedule | accepted | delivery p50 / p99, s | p99 as faults begin, s | accuracy / baseline | checks that failed |
+| --- | --- | --- | --- | --- | --- | --- |
+| full | storm | 1,214,595 | 0.27 / 1.14 | 1.34 | 79.4 / 77.9 | none |
+| full | succession | 760,740 | 0.30 / 29.55 | 0.82 | 79.3 / 77.8 | `delivery` (89,628), `repair` (4), `health` (160) |
+| full | attrition | 582,642 | 0.22 / 1.33 | 0.72 | 79.5 / 77.8 | `refusals_visible` (3) |
+| full | old-disks | 452,625 | 0.28 / 0.69 | 0.49 | 79.3 / 76.8 | none |
+| thin | storm | 2,474,748 | 0.42 / 1.48 | 2.59 | 79.1 / 79.9 | `delivery` (60), `sealed_pace` (1) |
+| thin | succession | 1,320,036 | 0.85 / 5.70 | 3.34 | 77.2 / 79.3 | `delivery` (103,016), `repair` (360), `sealed_pace` (2), `health` (160), `accuracy` |
+| thin | attrition | 1,099,844 | 0.59 / 2.02 | 2.07 | 0.0 / 79.3 | `exactly_once` (284), `same_everywhere` (610), `receipts` (8,307), `refusals_visible` (13), `metadata_kept` (17), `identical_models` (1,281), `no_crashes` (640), `delivery` (108), `losses_are_recent` (284), `sealed_pace` (1), `accuracy` |
+| thin | old-disks | 950,599 | 0.94 / 2.86 | 2.93 | 76.4 / 78.9 | `receipts` (1), `delivery` (344), `accuracy` |
+| coarse | storm | 933,486 | 0.35 / 2.82 | 9.21 | 79.8 / 79.7 | `delivery` (1,504), `repair` (36) |
+| coarse | succession | 505,020 | 0.36 / 4.32 | 5.33 | 78.4 / 79.6 | `health` (18), `accuracy` |
+| coarse | attrition | 445,342 | 0.28 / 2.20 | 0.85 | 77.7 / 79.6 | `delivery` (1), `accuracy` |
+| coarse | old-disks | 316,828 | 0.35 / 3.15 | 1.88 | 76.8 / 78.3 | `receipts` (1), `accuracy` |
+
+In `thin` under `attrition` the run had not closed 50 s after its end, and was stopped. Hence the score of 0 and most of that row. The 284
+"lost" updates were the pusher's, and were still in its log (finding 24).
+
+20. **With rounds of 20 ms, the lead changed six times in six seconds,** with no fault, among 16 stations on 4 cores. Mended in `fce3468`.
+21. **A new leader sealed nothing for 9 s** when three of seven voters could hear and not be heard. It was on the coarse stream alone.
+22. **After a takeover, a few partly trusted leaves had no parent for a minute.** They looked only among their neighbours on the roster,
+    who were partly trusted too. Mended in `cac00c9`. In one pass the founder also resigned after 2 s.
+23. **On thin links, rounds grew from 61 ms to 0.5 s after a heal, and to 1.7 s after a takeover,** and stayed long for 20 to 35 s.
+24. **The close waited for a quarantined pusher's backlog,** which drained at one or two updates a second.
+25. **Three refusals were not listed at their origins,** which had jumped over the seal twice in a second while catching up.
+26. **On the coarse stream, accuracy missed by 1.2 to 2.5 points** under every schedule but `storm`. The full stream never missed.
+27. **The smaller side of a partition says that it is well** for more than 5.9 s if it has the council, since it goes on sealing for 4 s.
+
 ## Changes to the checker
 
 - Before the first large run: delivery counts from when the last station first started. It had blamed
@@ -127,6 +161,14 @@ Everything above is of older code. These are from `d944a05`, `2433a6a` and two s
     now notes when that file is replaced. A second is allowed between the two. The large passes have not been judged again, as their
     evidence lacks those notes.
 
+- Before 0.2.0, `backlogs_in_full` was added, so that an understated backlog is noticed. `refusals_visible` had come to accept any
+  total that was large enough (`fb325c7`). It now counts round by round, which also notices a line that is printed twice.
+- The first `succession` was the first pass to abandon seals, and showed the checker wrong in four ways. The same evidence was judged
+  again, and findings 22 and 23 remained.
+  - `receipts_are_final` and `backlogs` overlooked the abandoned seals that a station had itself applied.
+  - `repair` gave a takeover its 15 s only if the silence began within a second. Now it must end within 15 s of the fault.
+  - `sealed_pace` expected updates after training had ended.
+
 The seed, the workload and the limits were never changed. The first schedule's exact times had not been kept,
 so the second was rebuilt from its faults and their lengths. It adds a slow disk under the leader, aims
 four faults at the leader, and makes the leader's power cut silent. One start of the first was abandoned
@@ -152,3 +194,50 @@ The history of the simulator, the audit and `scenarios/` was read for anything l
 | The optimiser's test of sharpness began at 0.3, not 0.1 | It passes at 0.1, which was restored |
 | Its two tests of participation have looser limits | They describe a weaker brake, and are not as strict: a quarter of the stations may now travel 25% as far, not 1%. The brake has since been strengthened, and both limits restored |
 | A sum's whole effect through momentum is no longer held to the norm bound | Weaker. We ran twins for 500 rounds of noise, with no feedback, and gave one a single sum of ten times the size. With a bound of 0.01, which slowed every step, they drew 8 bounds apart under SGD and 16 under Adam. With 0.3 it was 2.3 and 3.5, and with 3 it was 0.2 and 0.4. Sums are [now clipped](norm-bound.md#one-sums-share-of-the-momentum) |
+
+### From `17b7489` to 0.2.0
+
+Every change to an existing test, checker or scenario was read. Where reading was not enough, a bug was planted or the old test was run again.
+
+| change | outcome |
+| --- | --- |
+| `receipts_are_final`, `metadata_kept`, and the optimiser's two tests of participation | Restored. Each excuse is now no wider than what a power cut takes |
+| `must_wait` and `has_lost_stable_model` | Stricter than ever: the wait must follow from what the faults took, and the run must then go on |
+| The simulator and the lab's `check_abandoned` let one lost disk abandon a seal, if another member was away (`47ae488`, `ef5f316`) | Looser, and removed. Unstable seals may now go only at a takeover that was due, and only the old council's. That is a narrower promise than before, which the takeover needs |
+| The simulator's patience with a cut-off station, and its limit on the outbox, followed the product's own figures | Looser, and restored in `e332461` |
+| The test of a flood was given more data | Looser: it passed with the brake removed, at 0.54 of a limit of 1. The limit is now 0.25 |
+| The test of a large model was given another gradient (`ca8b7af`) | It hid a fault: the original took 115 s of its 120. Mended in `fc3be53`, and the test restored |
+| The soak runs for 8,000 s, not 2,000 (`edeb580`) | Changed after a failure, but as strict. At 2,000 s, 12 seeds scatter from 0.90 to 1.12 about a limit of 1.1. The crashes are as many, and a steady leak has four times as long to show |
+| The simulator's trainers report a loss of 10⁹ (`49e7fc7`) | So random seeds do not try the budget of work on honest stations. The lab and `hostile_leaf.rs` do |
+| The test of revised gradients has a fifth of the rate | As strict. Adam's step is longer now, and at the old rate the revision meets its own bound |
+| The plan's test model shrank tenfold; a hung write excuses its file (`0d08c06`); bystanders are judged until a blackout (`ed94986`) | As strict or stricter. The plan's tests pass at the old size too |
+| A fragment's file may take 20 bytes a parameter, not 16; the lattice's remainder may be twice as large; the rate returns sooner after a high loss | These follow changes of design, and say what the docs say |
+| The forecast for 640 stations may be 31% over the slowest link's need, not 4% | Looser. The limit fell from 25 s to 21, but the need fell from 24 to 16 |
+| Five directed tests of lost disks cut off half of the stations, not a minority | Their old set-ups now end in a takeover. The assertions are the same |
+| `scenarios/` | Only `push.toml` was added |
+
+## The passes before the coarse stream
+
+All are of the workload `full` under the schedule `storm`. All but the last two had another optimiser, and no stable seals.
+
+| commit | accepted | lost, doubled | accuracy | p99, s | overdue | other failures |
+| --- | --- | --- | --- | --- | --- | --- |
+| `75a5c42` † | 1,067,888 | 0, 0 | 79.1 | | 598 | two rounds of 21 s after the cut healed; reads moved by 10.1 |
+| `5cba1ab` † | stopped early | | | | | a round of 25 s after the cut healed |
+| `c16d73d` † | 1,199,560 | 0, 0 | 79.1 | | 18 | |
+| `f3de2b4` † | 1,196,571 | 0, 0 | 79.4 | 5.3 | 1,607 | |
+| `59bf55f` † | 1,197,322 | 0, 0 | 79.2 | 1.5 | 0 | |
+| `48e23af` | 1,151,177 | 0, 0 | 78.8 | 2.50 | 1,985 | rounds of 2.55 s after the cut healed |
+| `3b2c139` | 1,205,490 | 0, 0 | 79.2 | 0.88 | 55 | 11 reads moved by up to 5.5 |
+| `90af07f` | 1,192,578 | 0, 0 | 79.5 | 0.90 | 5 |  |
+| `d8b70c5` | 1,187,292 | 0, 0 | 79.6 | 0.99 | 0 | 69 refusals not listed at their origin |
+| `8fcd808` | 1,194,002 | 0, 0 | 79.6 | 0.93 | 0 |  |
+| `8fcd808` | 1,196,927 | 0, 0 | 79.4 | 0.90 | 0 |  |
+| `8167b70` | 1,196,336 | 0, 0 | 79.5 | 0.99 | 0 |  |
+| `968277c` | 1,192,642 | 0, 0 | 79.6 | 0.96 | 0 |  |
+| `40d6382` | 1,195,218 | 0, 0 | 79.45 | 0.93 | 0 |  |
+| `40d6382` | 1,181,667 | 0, 0 | 79.35 | 0.94 | 0 |  |
+| `d944a05` | 1,194,641 | 0, 0 | 78.7 | 1.00 | 0 | two stations were well for 3 s of a full disk |
+| `2433a6a` | 1,194,788 | 0, 0 | 79.0 | 0.87 | 0 | one read moved by 13.2 |
+
+† An earlier schedule, with one slow disk, and only one fault aimed at the leader.

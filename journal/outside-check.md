@@ -119,6 +119,11 @@ In `thin` under `attrition` the run had not closed 50 s after its end, and was s
 26. **On the coarse stream, accuracy missed by 1.2 to 2.5 points** under every schedule but `storm`. The full stream never missed.
 27. **The smaller side of a partition says that it is well** for more than 5.9 s if it has the council, since it goes on sealing for 4 s.
 
+On the repeats, at `95d46d8`, findings 22 and 24 were gone, and the silence of finding 21 was 3.6 s. Findings 23, 25 and 27 remained, and 26 was worse: up to 3.9 points.
+
+28. **Two honest leaves were quarantined within seconds of a takeover,** one for "heavy updates that keep pushing uphill". The first passes had
+    none. Since `41de910` a station in a long quarantine makes no updates, so one of them gave nothing for the rest of the run. Not mended.
+
 ## Changes to the checker
 
 - Before the first large run: delivery counts from when the last station first started. It had blamed
@@ -212,7 +217,8 @@ Every change to an existing test, checker or scenario was read. Where reading wa
 | The test of revised gradients has a fifth of the rate | As strict. Adam's step is longer now, and at the old rate the revision meets its own bound |
 | The plan's test model shrank tenfold; a hung write excuses its file (`0d08c06`); bystanders are judged until a blackout (`ed94986`) | As strict or stricter. The plan's tests pass at the old size too |
 | A fragment's file may take 20 bytes a parameter, not 16; the lattice's remainder may be twice as large; the rate returns sooner after a high loss | These follow changes of design, and say what the docs say |
-| The forecast for 640 stations may be 31% over the slowest link's need, not 4% | Looser. The limit fell from 25 s to 21, but the need fell from 24 to 16 |
+| The forecast for 640 stations may be 31% over the slowest link's need, not 4% | Looser. The limit fell from 25 s to 21, but the need fell from 24 to 16. The test was renamed to claim less (`b4d21a4`) |
+| The simulator excuses an old council's return, if most stations have lost their promises (`d368ac0`, narrowed in `0e34c05`) | Looser. It is a new limit of the design, and the docs state it |
 | Five directed tests of lost disks cut off half of the stations, not a minority | Their old set-ups now end in a takeover. The assertions are the same |
 | `scenarios/` | Only `push.toml` was added |
 

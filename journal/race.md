@@ -1,7 +1,5 @@
 # The race against synchronous training
 
-![Accuracy against time](../docs/race.svg)
-
 ```sh
 relaywood lab race scenarios/race.toml --set seed=61
 ```
@@ -10,7 +8,23 @@ The question is how soon real stations' models come within a point of the baseli
 [lab.md](../docs/lab.md#the-race) describes the rival. `race.toml` is harrowgate's 640 stations at their
 own speed, with their churn.
 
-## With the present optimiser
+## With the ridge
+
+`--set seed=141`, at `eb2bec0`, on 14 cores of their own and with files in memory. Every check held in all six real runs. `e263ffb` ran in turn with it.
+
+| seconds to the mark (ratio) | Relaywood | synchronous, real | its best virtual run, at the real pace | the same, free network | plain SGD, free network | Relaywood at `e263ffb` |
+| --- | --- | --- | --- | --- | --- | --- |
+| seed 141 | 41.2 | 104.4 (**2.53**) | 96.3 (2.34) | 89.6 (2.17) | 551 (13.4) | 46.0 |
+| seed 142 | 37.3 | 79.0 (**2.12**) | 81.1 (2.17) | 76.6 (2.05) | 553 (14.8) | 40.6 |
+| seed 143 | 41.0 | 93.3 (**2.28**) | 89.0 (2.17) | 83.2 (2.03) | 529 (12.9) | 39.5 |
+
+**The median is 2.28, and the target of 2.5 is missed.** The rival gets every gain of the optimiser too, and now needs only 23 to 30 steps. Our 40 s are
+twelve steps of the slowest stations, whose classes nobody else has. To go much further we would have to learn those classes from fewer of their
+gradients, for instance by keeping each station's last gradient in the sum until its next one comes, as SAG does. That would apply an update more than once, so promise 1 would need restating.
+
+## With the first preconditioned step
+
+![Accuracy against time](../docs/race.svg)
 
 `--set seed=61`, at `15b4755`, on 12 cores. Seed 61 shared them with another run. Every check held in all six real runs.
 

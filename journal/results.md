@@ -4,7 +4,38 @@
 relaywood lab run scenarios/NAME.toml --set seed=N --out DIR
 ```
 
-## With the preconditioned step
+## Version 0.2.0
+
+Whole scenarios at `0e34c05`, with seed 151, each on cores of its own and with files in memory. The fix of `ed91abe` came later.
+
+| scenario | accuracy | baseline | pass mark, s | delivery p99, ms | in faults, ms | longest repair, ms | audit |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| deep | 77.0 | 73.2 | 19 | 778 | 1,216 | 1,142 | held |
+| outages | 77.4 | 76.1 | 86 | 540 | 982 | 584 | held |
+| hostile | 77.3 | 75.5 | 25 | 476 | 975 | 1,088 | held |
+| lag | 76.7 | 73.3 | 102 | 5,628 |  |  | held |
+| starved | 77.7 | 76.4 | 29 | 979 |  |  | held |
+| one-bad-link | 77.8 | 75.9 | 25 | 34,967 | 49,751 |  | held |
+| council-gone | 76.8 | 73.6 | 39 | 9,417 | 12,146 | 9,710 | held |
+
+`one-bad-link` kept 98% of its rounds, and took 1.07 times as long to the mark as with `--no-faults`. Its p99 is the slow station's own. `large-many` ended with identical
+models, but on eight cores, and its audit was not run; [its figures](coarse-stream.md) are from `2eb73c0`. `fifth-hostile` is in [colluders.md](colluders.md).
+
+### Against `e263ffb`
+
+The two commits ran `harrowgate` in turn, in full, on 18 cores and a real disk. [The race](race.md) ran beside it on 14 others. Cells give `e263ffb` → `eb2bec0`.
+
+| seed | accuracy (baseline) | pass mark, s | delivery p50, ms | p99 | p99 in faults | a station's processor, s | its kB/s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 141 | 79.1 → 78.5 (76.5) | 23.1 → 19.4 | 237 → 318 | 534 → 876 | 529 → 1,039 | 3.2 → 5.5 | 81 → 88 |
+| 142 | 79.9 → 79.4 (77.3) | 22.9 → **29.6** | 236 → 331 | 531 → 1,163 | 532 → 945 | 3.1 → 5.4 | 84 → 83 |
+| 143 | 80.5 → 80.5 (78.0) | 22.2 → 18.6 | 236 → 294 | 529 → 683 | 522 → 705 | 3.0 → 5.3 | 82 → 86 |
+
+**Deliveries are slower than they were, and the new code failed `delivery` for 11 updates on seed 142.** The machine's host was short of processors during that run, but we have
+not shown that to be the cause. On 32 cores the two had been [nearly level](rare-delays.md#at-full-size). A station now takes 70% more processor time, and all
+of them take the step at the same moment, so fewer cores cost the new code more. Passing a seal on before taking its step is still the thing to try.
+
+## With the first preconditioned step
 
 The old code (`e263ffb`) and the new (`f316681`) ran in turn on an idle 32-core machine, with files in memory. Both scenarios were
 shortened: `harrowgate` by `--set duration_s=130 --set baseline.steps=360`, and `deep` to 110 s and 270 steps, with its faults at

@@ -4,8 +4,16 @@ A checker that passes proves little until it has been seen to fail. `crates/sim/
 one rule out of a copy of the protocol (`crates/sim/rules.toml` has the patches), and stops at the first
 objection: from 200 seeds, from the directed tests, or from more seeds of both families.
 
-**At `d944a05`, 94 of 96 removals are caught.** Nothing notices the loss of "Two voters wait for a third that may have joined them", or of
-"A partly trusted station's updates count only so far towards participation". Each needs a directed test, or is not needed.
+**There are 140 rules, and no one run has tried them all.** All 117 were caught before there were [new councils](a-new-council.md). Since then 16 that are new or changed
+have been tried again and caught, and two of the new council's own. These eight have nothing that is known to catch them:
+
+- A founder has every seal that those who vouch have. It also waits for the promises, asks again if it has taken more seals, and waits for a council that could go on.
+- A member stands only in a ballot that the stations have vouched for, and drops the log of a council that has been replaced.
+- The run closes only on a model that is stable.
+- No floor is taken below a seal that someone has. Its test no longer notices, and a search of eight minutes found no other.
+
+The other new rules name a test in `caught_by.json` that has not been tried against their removal.
+
 The rest of this page is older.
 
 All 39 removals were caught on the protocol of 40d6382 (`crates/sim/remove_rules.py --seeds 7000`).

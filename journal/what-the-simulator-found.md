@@ -166,7 +166,7 @@ No one commit has had 200,000, and all of these came before the optimiser precon
 
 *Waited* and *excused* runs are not passes. They lost more disks than any promise covers, and were
 [judged only until then](../docs/simulator.md#lost-disks). The new choice of a parent did no visible harm, though other fixes came with it: 21 of 34,290 seeds
-stalled before it, and 11 of 28,470 after it and before the written promises. [The stalls that remain](../docs/known-issues.md#stalls-after-many-lost-disks) are listed.
+stalled before it, and 11 of 28,470 after it and before the written promises. [The stalls that remain](../docs/known-issues.md#what-the-latest-sweep-found) are listed.
 
 | seed | symptom | cause | fix |
 | --- | --- | --- | --- |
@@ -199,6 +199,33 @@ The other wrong answers were the simulator's own:
 
 A seed costs 75 ms of processor. With `CARGO_PROFILE_RELEASE_LTO=fat`, one codegen unit and `-C target-cpu=native` it costs 55 ms.
 A fifth of the 75 is hashing and a tenth is the coder's tables. Both are the protocol's own work, and no checker takes even 1%.
+
+## With a new council
+
+About 100,000 seeds just before there were rollbacks and new councils gave no wrong answer. These came after both.
+
+| code | ordinary | upheaval | ending | wrong | stalled | waited | excused |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 95d46d8, with a checker that excused too much | 41,000 | 11,000 | 6,000 | 0 | 9 | 433 | 4,198 |
+| 0e34c05, the same protocol | 13,000 | 4,000 | 2,000 | 0 | 3 | 146 | 1,398 |
+| ed91abe | 49,000 | 14,000 | 7,000 | 4 | 4 | 467 | 5,009 |
+
+No one commit has had 200,000. A seed took about 140 ms on a busy machine. [What is still open](../docs/known-issues.md#what-the-latest-sweep-found) is listed, and these were mended:
+
+| seed | symptom | cause | fix |
+| --- | --- | --- | --- |
+| 5002000546, and one in 2,500 | A receipt said "full" of a refused update | After a jump the origin reports the verdict that it offered, and a rollback overrules that | It reports none if a rollback may have |
+| 5001005214, and eight more | No leader | [A catch-up cost the last whole model](the-last-whole-model.md) | See there |
+| 6000051013 | A station stayed behind for ever after a slow link | A seal overtook the last sum that it was owed. The parent thought it done, and the child had asked already | The parent goes on |
+| 5000000504 | A station trained on after a fork | It waited for the run to reach its stable round | It halts at once |
+| 5340029148, 5340006141 | Half of the stations never joined a new council | They had applied a demotion that was abandoned. The command could not be given again until seals were stable, which needed them | They give up a change of trust that is not stable, for a signer whom both rosters trust |
+| 5004013429 | The same | The old council had demoted the new one's founder | A council that may have been replaced demotes nobody |
+| 5003004197, 5004001682, 5006001625 | A new council dropped seals while the old one could have gone on | Stale answers, and a seat without a vote that did not count | [There](a-new-council.md) |
+
+The checker was wrong three times. It gave a rollback 60 s, though the way back can be as long as the way out (10000920). It missed a takeover that was due (5006010620). It did not excuse an old council's
+return after ten of twelve disks were wiped (5006005973). Our first mend of that last one also excused every harmless seal of a replaced council, which a directed test noticed.
+
+We found no small mend for the slow backlog. Letting new updates go first only delays the old ones, and letting a partly trusted station save up gives an attacker the same burst.
 
 ## Where the simulator was wrong
 

@@ -173,6 +173,9 @@ fn old_run() -> Site {
     let site = Site::new();
     let kept = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/old-run/.");
     assert!(Command::new("cp").arg("-R").args([&kept, &site.path("")]).status().unwrap().success());
+    // Git does not keep a key private.
+    let chmod = Command::new("chmod").args(["-R", "go-rwx"]).arg(site.path("")).status();
+    assert!(chmod.unwrap().success());
     site
 }
 

@@ -35,6 +35,14 @@ The two commits ran `harrowgate` in turn, in full, on 18 cores and a real disk. 
 not shown that to be the cause. On 32 cores the two had been [nearly level](rare-delays.md#at-full-size). A station now takes 70% more processor time, and all
 of them take the step at the same moment, so fewer cores cost the new code more. Passing a seal on before taking its step is still the thing to try.
 
+`deep` ran likewise at `b8c2466`, on 32 cores, with all of its times cut to a quarter and files in memory. Every check held. The host was short of processors except on seed 162.
+
+| seed | delivery p50, ms | p99 | p99 in faults | a station's processor, s |
+| --- | --- | --- | --- | --- |
+| 161 | 399 → 450 | 2,548 → 3,196 | 2,598 → 3,801 | 0.8 → 1.4 |
+| 162 | 403 → 433 | 1,104 → 796 | 1,227 → 939 | 0.7 → 1.4 |
+| 163 | 381 → 826 | 813 → 1,959 | 957 → 2,081 | 0.8 → 1.4 |
+
 ## With the first preconditioned step
 
 The old code (`e263ffb`) and the new (`f316681`) ran in turn on an idle 32-core machine, with files in memory. Both scenarios were

@@ -68,7 +68,7 @@ pub(crate) struct Child {
     snapshot_at: Option<Micros>,
     /// How many more seals may overtake what waits for its link. None may pass metadata or a merged change.
     may_overtake: u32,
-    /// The sum that would make a fragment current, while a seal could still overtake it.
+    /// The sum that would make a fragment current. It stands until the child asks for that fragment again.
     last_missed: Option<(FragmentId, Round)>,
     /// How many seals have been put on the bulk lane since one last overtook.
     in_bulk: u32,
@@ -165,6 +165,7 @@ impl Child {
 
     pub fn want(&mut self, fragment: FragmentId, have: Option<Round>) {
         self.behind.insert(fragment, have);
+        self.last_missed.take_if(|(of, _)| *of == fragment);
         // It takes nothing more from Raft for now, and what we send must match its metadata.
         self.resend_last_seal();
     }
@@ -280,7 +281,6 @@ impl Child {
     /// Decides whether the seals go ahead of their sums. If so, those that wait are sent again first.
     fn review_lane(&mut self, backlog: u32, is_slow: bool, (layout, replica): (&Layout, &Replica)) {
         self.in_bulk = self.in_bulk.min(backlog);
-        self.last_missed.take_if(|_| backlog == 0);
         // Where all links are full, a child that skipped its sums would not find the room to make them up.
         // So there the seals pass only a snapshot that has the link to itself.
         match (layout.is_split(), backlog) {
